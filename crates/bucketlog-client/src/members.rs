@@ -49,6 +49,14 @@ impl Client {
         Ok(folders)
     }
 
+    /// Returns the bucket that `bucket` has last replaced, unless release 0.4 or earlier has done that.
+    pub async fn find_last_predecessor(&self, bucket: BucketId) -> Result<Option<BucketId>, Error> {
+        match self.ledger().query_market(&MarketQuery::LastPredecessor(bucket)).await? {
+            MarketAnswer::LastPredecessor(predecessor) => Ok(predecessor),
+            _ => Err(report_mismatch()),
+        }
+    }
+
     /// Like [`Self::get_member_key`], with the key's version.
     async fn fetch_member_key(&self, identity: PublicKey) -> Result<MemberKey, Error> {
         let set = self.get_confirmed_device_set(identity).await?;

@@ -96,6 +96,7 @@ pub(crate) enum TableId {
     MemberBuckets = 165,
     Acceptances = 166,
     RestoredLosses = 167,
+    LastPredecessors = 168,
     EnrollmentVersions = 169,
     Cases = 23,
     Verdicts = 24,

@@ -81,6 +81,8 @@ pub enum MarketQuery {
     ConfirmedDevices(PublicKey),
     /// The time of the latest accepted loss, unless this provider has confirmed its restoration.
     UnrestoredLoss(ProviderId),
+    /// The bucket that this one has last replaced, unless that precedes rule version 5.
+    LastPredecessor(BucketId),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -120,6 +122,7 @@ pub enum MarketAnswer {
     /// The devices, or the reason for which they are not confirmed yet.
     ConfirmedDevices(Result<Option<Box<crate::devices::DeviceSet>>, String>),
     UnrestoredLoss(Option<u64>),
+    LastPredecessor(Option<BucketId>),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

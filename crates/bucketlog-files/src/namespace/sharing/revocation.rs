@@ -125,7 +125,7 @@ impl Namespace {
     }
 
     /// After an import or a switch, leaves and returns each folder of another user that a revocation may have left: no
-    /// current device has accepted it, and a vault that this one replaces lacks it or is unreadable.
+    /// current device has accepted it, and the vault that this one has last replaced lacks it or is unreadable.
     pub async fn leave_reattached_folders(&self) -> Result<Vec<Attachment>> {
         let (client, identity) = (self.get_client()?, self.get_identity());
         let Some(set) = client.get_device_set(identity).await?.filter(|set| set.revocation_version > 0) else {
@@ -143,7 +143,8 @@ impl Namespace {
             return Ok(attachments);
         }
         let (accesses, mut predecessor_folders) = (self.list_other_vaults().await?, Vec::new());
-        for access in &accesses {
+        let last_predecessor = client.find_last_predecessor(self.vault().0.bucket).await?;
+        for access in accesses.iter().filter(|access| last_predecessor.is_none_or(|bucket| bucket == access.bucket())) {
             let successor_index = client.get_agreement(access.bucket()).await?.successor_index;
             if successor_index.is_some_and(|index| BucketId::derive(&identity, index) == self.vault().0.bucket) {
                 let vault = timeout(REPLACED_VAULT_TIMEOUT, self.read_other_vault(access)).await;

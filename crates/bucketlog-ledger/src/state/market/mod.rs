@@ -304,6 +304,9 @@ impl<S: Store> View<'_, S> {
                 let state = self.get_replacement_state(bucket)?;
                 MarketAnswer::Replacement(self.get_agreement(bucket)?.map(|agreement| Box::new((state, agreement))))
             }
+            MarketQuery::LastPredecessor(bucket) => {
+                MarketAnswer::LastPredecessor(replacement::LAST_PREDECESSORS.get(self.store, bucket)?)
+            }
             MarketQuery::HasRecordedLineage(owner) => {
                 MarketAnswer::HasRecordedLineage(self.has_recorded_lineage(owner)?)
             }

@@ -10,6 +10,8 @@ use crate::state::store::{Table, TableId};
 use crate::state::{ApplyError, Ledger, Rejection, RulesVersion, Store, StoreError, View};
 
 pub(super) const REPLACEMENTS: Table<BucketId, ReplacementState> = Table::new(TableId::Replacements);
+/// By bucket: the source of the latest commit to it.
+pub(super) const LAST_PREDECESSORS: Table<BucketId, BucketId> = Table::new(TableId::LastPredecessors);
 
 /// The most successors of one bucket that a query follows.
 const MAX_SUCCESSOR_DEPTH: usize = 16;
@@ -73,6 +75,9 @@ impl<S: Store> Ledger<S> {
                 if target != bucket {
                     target_state.has_outdated_grants = false;
                     self.store_successor(bucket, Some(target_index))?;
+                    if self.summary.rules >= RulesVersion::V5 {
+                        LAST_PREDECESSORS.put(&mut self.store, &target, &bucket);
+                    }
                 }
                 self.store_successor(target, None)?;
             }
