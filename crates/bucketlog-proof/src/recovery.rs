@@ -16,6 +16,9 @@ pub enum RecoveryOperation {
     ClaimBuckets { incarnation: u32, claims: Vec<BucketClaim> },
     /// States that the sender has submitted all of its proofs since the ledger's accepted loss at `loss_time_ms`.
     ConfirmRestoration { loss_time_ms: u64 },
+    /// Asks for another record of the closure of `bucket`, because the ledger has pruned the first one before the sender
+    /// had a valid proof of it. It has no effect unless the sender was a primary at that closure.
+    RepeatClosure { bucket: BucketId },
 }
 
 /// Announces that the sender is about to vote again in `bucket`, which it has recovered.

@@ -41,6 +41,8 @@ pub(super) enum Allowance {
     MemberRegistrations = 22,
     /// Per owner or device.
     Acceptances = 23,
+    /// Per bucket.
+    RepeatedClosures = 24,
 }
 
 /// One unit of an allowance, which [`Ledger::spend_allowance`] takes once its operation has succeeded.
@@ -65,6 +67,7 @@ impl Allowance {
             Self::EnrollmentsByOwner | Self::EnrollmentsByDevices => ("enrollments and pairing codes", 256, HOUR_MS),
             Self::MemberRegistrations => ("new members of this bucket", 1024, 10_000),
             Self::Acceptances => ("accepted folders of this device", 512, HOUR_MS / 60),
+            Self::RepeatedClosures => ("repeated closures of this bucket", 3, 720 * HOUR_MS),
             Self::NewAccounts => ("new accounts", 4096, 10_000),
             Self::DamagedBytes => ("damaged bytes of this provider", 64 << 10, 40_000),
             Self::LagPeriods => ("lag periods of this provider", 256, 3_000),

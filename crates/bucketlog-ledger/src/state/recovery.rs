@@ -48,6 +48,7 @@ impl<S: Store> Ledger<S> {
                 Ok(Outcome::Applied)
             }
             RecoveryOperation::ConfirmRestoration { loss_time_ms } => self.confirm_restoration(sender, loss_time_ms),
+            RecoveryOperation::RepeatClosure { bucket } => self.repeat_closure(sender, bucket),
             RecoveryOperation::ClaimBuckets { incarnation, ref claims } => {
                 self.check_incarnation(sender, incarnation)?;
                 let results = claims.iter().map(|claim| {

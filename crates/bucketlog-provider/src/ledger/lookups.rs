@@ -57,10 +57,10 @@ pub(super) fn prepare_directory(session: &Session, directory: &Path) -> io::Resu
     create_directory(directory)
 }
 
-/// This file exists while no lookup is outdated. Without it, the next start scans the buckets. Releases before 0.4, whose
-/// proofs have a single signature, used another name.
+/// This file exists while no lookup is outdated. Without it, the next start scans the buckets. Releases up to 0.4, which
+/// can leave proofs with a single signature, used other names.
 fn get_marker_path(session: &Session) -> PathBuf {
-    get_directory(session).join("complete-2")
+    get_directory(session).join("complete-3")
 }
 
 fn get_lookup_path(session: &Session, bucket: &BucketId) -> PathBuf {

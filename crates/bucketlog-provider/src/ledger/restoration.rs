@@ -86,7 +86,13 @@ pub(super) async fn store_closure(session: &Arc<Session>, bucket: BucketId, reco
     let closure = ledger.prove_record(record_index).await.map_err(io::Error::other)?;
     let closure = closure.filter(|proof| proof.record == Record::Migration(MigrationRecord::Closed { bucket }));
     let Some((closure, entry)) = closure.zip(ledger.get_bucket(bucket).await.map_err(io::Error::other)?) else {
-        return Ok(());
+        // The ledger has pruned or lost the record. If the bucket is still closed, the feed brings another one.
+        return match submit_operation(&session.node, Operation::Recovery(RecoveryOperation::RepeatClosure { bucket }))
+            .await
+        {
+            Ok(_) | Err(LedgerError::Rejected(_)) => Ok(()),
+            Err(error) => Err(io::Error::other(error)),
+        };
     };
     let mut proofs = fetch_activations(session, bucket, entry.record_index).await.map_err(io::Error::other)?;
     proofs.push(closure);

@@ -110,3 +110,31 @@ fn provider_that_missed_pruned_migrations_deletes_only_the_buckets_that_have_lef
         assert_eq!(user.get_stdout(&["read", "0", "--provider", stale], b""), b"note");
     }
 }
+
+#[test]
+fn provider_replaces_its_single_signer_proof_of_a_pruned_closure() {
+    use bucketlog_proof::membership::NodeSignature;
+    use bucketlog_proof::{HeadSignature, RecordProof, Signature, decode, encode};
+
+    let ledger_settings = toml::toml! { history_retention = "2s" };
+    let options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ledger_settings, ..Default::default() };
+    let cluster = TestCluster::start_with(options);
+    let user = cluster.create_owner().user;
+    let bucket = user.get_json(&["manager"])["bucket"].as_str().unwrap().to_owned();
+    user.get_json(&["delete-bucket", &bucket, "--current"]);
+    let directory = cluster.cluster.get_node("provider-0").unwrap().data_directory().join("lookups");
+    let path = directory.join("closed").join(&bucket);
+    let load_proof = || decode::<Vec<RecordProof>>(&std::fs::read(&path).ok()?).unwrap().pop();
+    let proof = wait_until("the provider has stored the proof", load_proof);
+    cluster.kill_node("provider-0");
+    // Release 0.3 left such a proof, and none of the later markers.
+    let signature = HeadSignature::Single(NodeSignature { node_index: 0, signature: Signature([0; 64]) });
+    std::fs::write(&path, encode(&vec![RecordProof { signature, ..proof.clone() }])).unwrap();
+    std::fs::remove_file(directory.join("complete-3")).ok();
+    wait_for_pruning(&cluster);
+    cluster.start_all();
+    let repeated = wait_until("the proof has a certificate", || load_proof().filter(RecordProof::has_certificate));
+    assert!(repeated.record == proof.record && repeated.index > proof.index);
+    // The ledger prunes a second record of the closure too.
+    wait_for_pruning(&cluster);
+}

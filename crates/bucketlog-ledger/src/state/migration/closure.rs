@@ -8,8 +8,9 @@ use bucketlog_proof::market::ExpiredBuckets;
 use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BucketId, BucketRecord, MigrationRecord, ProviderId, Record};
 
+use crate::state::allowances::Allowance;
 use crate::state::history::get_record;
-use crate::state::{ApplyError, Audience, Ledger, RulesVersion, Store, StoreError, View};
+use crate::state::{ApplyError, Audience, Ledger, Outcome, RulesVersion, Store, StoreError, View};
 
 impl<S: Store> Ledger<S> {
     /// Closes each of `buckets` that `provider` may close, and skips the others, which may just have been renewed.
@@ -40,6 +41,22 @@ impl<S: Store> Ledger<S> {
             Ok(migration.active)
         })?;
         record.map_or(Ok(()), |record| self.close_bucket(&record))
+    }
+
+    pub(in crate::state) fn repeat_closure(
+        &mut self,
+        sender: &ProviderId,
+        bucket: BucketId,
+    ) -> Result<Outcome, ApplyError> {
+        if self.view().is_closed(&bucket)?
+            && let Some((BucketRecord { primaries, .. }, _)) = self.view().find_active_epoch(&bucket)?
+            && primaries.0.contains(sender)
+        {
+            let unit = self.check_allowance(Allowance::RepeatedClosures, bucket.0)??;
+            self.spend_allowance(unit);
+            self.append_record(Record::Migration(MigrationRecord::Closed { bucket }), Audience::Primaries(primaries));
+        }
+        Ok(Outcome::Applied)
     }
 
     fn close_bucket(
