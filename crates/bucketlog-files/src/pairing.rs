@@ -102,6 +102,17 @@ async fn admit_with_keys(
 
 /// Asks the device that shows `code` to enroll the key of `seed`. A repeat with the same `seed` enrolls no other device.
 pub async fn join_pairing(client: &Client, code: &PairingCode, seed: Seed, name: &NameRequest) -> Result<Paired> {
+    join_pairing_within(client, code, seed, name, None).await
+}
+
+/// Like [`join_pairing`], and waits for the other device for `result_timeout` instead of 60 s.
+pub async fn join_pairing_within(
+    client: &Client,
+    code: &PairingCode,
+    seed: Seed,
+    name: &NameRequest,
+    result_timeout: Option<Duration>,
+) -> Result<Paired> {
     let messages = client.list_pairing_messages(code.get_channel()).await?;
     let [offer] = &messages[..] else {
         let reason = "the pairing code is unknown, expired or already used; check it, or get a new one";
@@ -110,7 +121,8 @@ pub async fn join_pairing(client: &Client, code: &PairingCode, seed: Seed, name:
     let key = SigningKey::from_seed(&seed);
     let (channel, request) = code.answer_offer(client.network_id(), offer, &key, name)?;
     post_message(client, &key, code, 1, request).await?;
-    let result = channel.decrypt_result(&wait_for_message(client, code, 2, RESULT_TIMEOUT).await?)?;
+    let message = wait_for_message(client, code, 2, result_timeout.unwrap_or(RESULT_TIMEOUT)).await?;
+    let result = channel.decrypt_result(&message)?;
     let PairingResult { secrets, bucket_index, name: selected_name } = result;
     let credential = DeviceCredential { seed, secrets };
     client.open_owned_bucket(credential.to_keys().signing_key(), bucket_index).await?.wait_for_enrollment().await;

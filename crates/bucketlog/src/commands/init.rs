@@ -8,7 +8,7 @@ use bucketlog_client::{Bucket, Client, Error, InputError, UnavailableCause};
 use bucketlog_proof::{BucketId, Primaries, SigningKey};
 use bucketlog_vault::device::{NameRequest, Seed};
 use bucketlog_vault::files::devices::{Enrolled, enroll_device};
-use bucketlog_vault::files::pairing::{Paired, PairingCode, join_pairing};
+use bucketlog_vault::files::pairing::{Paired, PairingCode, join_pairing_within};
 use bucketlog_vault::{BucketAccess, DeviceName, Keys, Profile, ProfileError, RecoveryKey, RecoveryPhrase};
 use clap::Args;
 use serde_json::{Value, json};
@@ -148,8 +148,9 @@ pub async fn pair_bucket(context: &Context, code: &PairingCode, options: &Device
             access.bucket()
         );
     }
-    let paired = join_pairing(&client, code, seed, &options.to_name_request()).await.map_err(convert_error)?;
-    let Paired { credential, name, bucket_index } = paired;
+    print_diagnostic("Waiting for the other device, on which `bucketlog devices pair` must still run.");
+    let paired = join_pairing_within(&client, code, seed, &options.to_name_request(), context.timeout).await;
+    let Paired { credential, name, bucket_index } = paired.map_err(convert_error)?;
     profile.save_device(credential)?;
     let (json, text) = select_bucket(context, &client, &profile, bucket_index, Some(name)).await?;
     context.print_result(json, &text)

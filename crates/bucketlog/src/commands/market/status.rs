@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use bucketlog_proof::file::format_time;
 use bucketlog_proof::market::{Agreement, Listing};
 use bucketlog_proof::{Checkpoint, Operation, Transaction};
+use bucketlog_vault::files::FileError;
 use bytesize::ByteSize;
 use serde_json::json;
 
@@ -12,7 +13,7 @@ use super::providers::describe_status;
 use crate::commands::audit::{AuditSummary, load_last_audit};
 use crate::commands::switch::open_ledger_session;
 use crate::context::Context;
-use crate::output::format_table;
+use crate::output::{format_table, print_diagnostic};
 
 /// The ledger's part is shown even if the primaries do not answer, because that is when it is most needed.
 pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
@@ -23,6 +24,14 @@ pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
     let (agreement, delegation) = (status.summary.agreement, status.delegation.as_deref());
     check_not_deleted(&agreement)?;
     let head = session.bucket.head().await;
+    let keys = &session.keys;
+    // Checkpoints are public, so no primary refuses a revoked device here.
+    if keys.is_device()
+        && let Ok(Some(set)) = client.get_device_set(keys.owner_key()).await
+        && set.revoked_devices.iter().any(|device| device.key == keys.device_key())
+    {
+        print_diagnostic(&format!("warning: {}", FileError::DeviceRevoked));
+    }
 
     let last_audit = load_last_audit(&session.profile, &session.network, &bucket)?;
     let (mut providers, mut rows) = (Vec::new(), Vec::new());

@@ -398,6 +398,24 @@ fn wrong_pairing_code_enrolls_nothing_and_ends_the_pairing() {
 }
 
 #[test]
+fn abandoned_pairing_ends_at_the_timeout_and_status_names_a_revocation() {
+    let cluster = TestCluster::start_minimal();
+    let (laptop, _) = create_named_owner(&cluster, "laptop");
+    let (mut child, code) = start_pairing(&laptop);
+    child.kill().and_then(|()| child.wait()).unwrap();
+    let output = cluster.create_user().run_command(&["init", "--pair", &code, "--timeout", "5s"], b"");
+    assert_failure(&output, 4, "has not answered within 5 s");
+    assert_failure(&output, 4, "Waiting for the other device");
+
+    let phone = pair_device(&cluster, &laptop, "phone");
+    laptop.get_json(&["devices", "revoke", "phone"]);
+    let has_warning = |user: &User| {
+        String::from_utf8_lossy(&user.run_command(&["status"], b"").stderr).contains("this device is revoked")
+    };
+    assert_eq!([&laptop, &phone].map(has_warning), [false, true]);
+}
+
+#[test]
 fn recovery_key_needs_its_password() {
     let cluster = TestCluster::start_minimal();
     let [laptop, phone] = [(); 2].map(|()| cluster.create_user());
