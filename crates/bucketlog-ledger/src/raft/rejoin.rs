@@ -42,6 +42,8 @@ pub struct NodeReport {
     pub accepted_number: u32,
     /// The latest committed entry that each other node is known to have synced.
     pub peer_ids: BTreeMap<NodeIndex, LogId>,
+    /// The hash of the `market` object in the node's genesis file.
+    pub market_hash: [u8; 32],
     pub is_leader: bool,
     /// True once the node has caught up after its latest start, unless its disk is stalled.
     pub is_voter: bool,
@@ -95,6 +97,11 @@ pub enum WaitReason {
          ledger add` or `bucketlog ledger replace`"
     )]
     NotMember,
+    #[error(
+        "the genesis files of nodes {node_indexes:?} have another `market` object than that of node {first_index}; give all \
+         nodes the same file, and restart them"
+    )]
+    DifferentMarkets { first_index: NodeIndex, node_indexes: Vec<NodeIndex> },
 }
 
 /// An upper bound on the votes and acknowledgements that this node gave before it started, and that can still count.
@@ -188,6 +195,14 @@ impl Reports {
         self.0.iter().filter(|(_, report)| is_selected(report)).map(|(index, _)| *index).collect()
     }
 
+    /// A new ledger permanently stores the parameters of its first leader, so every node must have the same ones.
+    fn check_equal_markets(&self) -> Result<(), WaitReason> {
+        let is_new = self.0.values().all(|report| report.last_id == LogId::default());
+        let Some((&first_index, first)) = self.0.first_key_value().filter(|_| is_new) else { return Ok(()) };
+        let node_indexes = Vec::from_iter(self.select_nodes(|report| report.market_hash != first.market_hash).iter());
+        if node_indexes.is_empty() { Ok(()) } else { Err(WaitReason::DifferentMarkets { first_index, node_indexes }) }
+    }
+
     /// While a majority are voters, a starting node waits for their leader's barrier, and so catches up before it votes.
     fn check_no_majority(&self) -> Result<(), WaitReason> {
         if self.has_quorum(|report| report.is_voter) { Err(WaitReason::Election) } else { Ok(()) }
@@ -225,6 +240,7 @@ impl Survey {
         if reports.may_lack_entries() && !is_accepted {
             return Err(WaitReason::DataLoss);
         }
+        reports.check_equal_markets()?;
         let surveyed = reports.0.iter().filter(|(index, _)| required_nodes.contains(**index));
         // A learner cannot campaign, and each committed entry is on a voter too.
         let voters = reports.list_rosters().fold(NodeSet::default(), |all, roles| all.union(roles.get_all_voters()));

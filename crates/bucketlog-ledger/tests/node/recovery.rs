@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bucketlog_ledger::ResumeError;
 use bucketlog_proof::Record;
+use bucketlog_proof::market::MarketConfig;
 use bucketlog_rpc::ledger::FeedBatch;
 use futures::stream::{BoxStream, StreamExt};
 use tokio::time::{sleep, timeout};
@@ -316,6 +317,19 @@ async fn a_new_network_starts_only_once_all_nodes_are_up() {
     assert!(cluster.client.with_timeout(OBSERVATION_TIME).list_providers().await.is_err());
     cluster.start_stopped_nodes().await;
     assert_eq!(cluster.client.list_providers().await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn a_new_network_starts_only_with_equal_market_parameters() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.start_nodes(&[0, 1]);
+    let market = std::mem::replace(&mut cluster.genesis.market, MarketConfig::with_allocations(Vec::new()));
+    cluster.start_nodes(&[2]);
+    let is_waiting = |index| cluster.read_output(index).contains("nodes [2] have another `market` object");
+    wait_until("all nodes name the difference", async || (0..3).all(is_waiting).then_some(())).await;
+    cluster.kill_nodes(&[2]);
+    cluster.genesis.market = market;
+    cluster.start_network().await;
 }
 
 #[tokio::test]
