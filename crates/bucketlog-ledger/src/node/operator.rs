@@ -41,8 +41,8 @@ pub enum ResumeError {
     )]
     NoMajority { absent_indexes: Vec<usize> },
     #[error(
-        "a majority of the ledger nodes lost their data, have an old copy of it, or do not answer, so committed records \
-         may be missing; start the other nodes, restore their disks, or pass --accept-data-loss"
+        "a majority of the ledger nodes lost their data, have a copy of it that may be old, or do not answer, so \
+         committed records may be missing; start the other nodes, put their own disks back, or pass --accept-data-loss"
     )]
     DataLoss,
     #[error(

@@ -180,6 +180,8 @@ pub async fn catch_up(node: &Node, replica: &Replica) -> io::Result<Infallible> 
         sleep(POLL_INTERVAL).await;
     }
     replica.log.mark_voter().await?;
+    let commits = replica.log.commits.clone();
+    replica.monitor.run_blocking(move || Ok(commits.reset_origin()?)).await?;
     while let Some(path) = node.config.bootstrap_file.clone()
         && let Err(error) = spawn_blocking(move || delete_bootstrap_file(&path)).await?
     {

@@ -346,6 +346,7 @@ pub fn describe_log(log: &Log, publisher: &Publisher) -> NodeReport {
         certified_number: logged.get_certified_number(),
         accepted_number: logged.get_accepted_number(),
         peer_ids: commits.peer_ids,
+        file_origin: commits.origin,
         ..NodeReport::default()
     }
 }

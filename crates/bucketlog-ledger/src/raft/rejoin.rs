@@ -55,8 +55,20 @@ pub struct NodeReport {
     pub is_empty: bool,
     /// True if the node's earlier files are corrupt, unreadable or absent, and it has not caught up since.
     pub has_lost_files: bool,
+    pub file_origin: FileOrigin,
     /// The time that the node's scheduling and round trips would add to a commit if it led.
     pub step_delay_us: Option<u64>,
+}
+
+/// What the file system shows about a node's files, until the node has caught up. A volume rollback shows nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum FileOrigin {
+    #[default]
+    Original,
+    /// They were restored in place, or got their own permissions again, as some containers do at each start.
+    Modified,
+    /// They were restored, or moved from another file system.
+    Copied,
 }
 
 /// One report of each node that has answered.
@@ -88,8 +100,8 @@ pub enum WaitReason {
     #[error("a node has just started")]
     Restart,
     #[error(
-        "a majority of the nodes lost their data, have an old copy of it, or do not answer; restore their disks, or run \
-         `bucketlog ledger resume --accept-data-loss`"
+        "a majority of the nodes lost their data, have a copy of it that may be old, or do not answer; put their own \
+         disks back, or run `bucketlog ledger resume --accept-data-loss`"
     )]
     DataLoss,
     #[error(
@@ -168,14 +180,19 @@ impl Reports {
     pub fn may_lack_entries(&self) -> bool {
         let required_nodes = self.get_required_nodes();
         let is_unused = |report: &NodeReport| {
-            report.last_id == LogId::default() && !report.has_lost_files && report.membership_number == 0
+            let is_original = !report.has_lost_files && report.file_origin != FileOrigin::Copied;
+            report.last_id == LogId::default() && is_original && report.membership_number == 0
         };
         let is_new_network = required_nodes.difference(self.select_nodes(is_unused)).len() == 0;
         let is_old = |index: &NodeIndex| {
             let own = &self.0[index];
             !own.is_voter && self.list_logs().any(|(_, report)| report.peer_ids.get(index) > Some(&own.last_id))
         };
-        let intact_nodes = self.select_nodes(|report| !report.is_empty).iter().filter(|index| !is_old(index));
+        // A restart with every disk must need no operator, whatever has set the files' permissions.
+        let has_all_disks = required_nodes.difference(self.select_nodes(|report| !report.is_empty)).len() == 0;
+        let max_origin = if has_all_disks { FileOrigin::Modified } else { FileOrigin::Original };
+        let is_intact = |report: &NodeReport| !report.is_empty && report.file_origin <= max_origin;
+        let intact_nodes = self.select_nodes(is_intact).iter().filter(|index| !is_old(index));
         let lost_nodes = required_nodes.difference(intact_nodes.collect());
         let is_lost = self.list_rosters().flat_map(|roles| roles.voters).any(|set| set.has_majority_in(lost_nodes));
         is_lost && !is_new_network || self.find_unlogged_configuration().is_some()

@@ -144,8 +144,9 @@ async fn two_disks_restored_in_place_do_not_form_a_majority_with_lagging_nodes()
     workload.check_nodes(&cluster, &ALL_NODES).await;
 }
 
-/// Commits [`LOST_BUCKET`] on nodes 1 and 2 only, stops all nodes, and restores node 1 from an earlier copy.
-async fn restore_one_of_two_holders(cluster: &mut Cluster) {
+/// Commits [`LOST_BUCKET`] on nodes 1 and 2 only, stops all nodes, and calls `restore_disk` with node 1's data directory and
+/// an earlier copy of it.
+async fn restore_one_of_two_holders(cluster: &mut Cluster, restore_disk: impl FnOnce(&Path, &Path)) {
     cluster.start_network().await;
     let (data, backup) = (cluster.configs[1].data_directory.clone(), cluster.get_node_directory(1).join("backup"));
     cluster.kill_nodes(&[1]);
@@ -160,13 +161,53 @@ async fn restore_one_of_two_holders(cluster: &mut Cluster) {
     cluster.client.submit(&cluster.parties.sign_creation(LOST_BUCKET..LOST_BUCKET + 1)).await.unwrap();
     cluster.connect_to_node(2).get_bucket(cluster.parties.get_bucket_id(LOST_BUCKET)).await.unwrap().unwrap();
     cluster.kill_nodes(&[1, 2]);
-    fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, data)).unwrap();
+    restore_disk(&data, &backup);
+}
+
+fn replace_directory(data: &Path, backup: &Path) {
+    fs::remove_dir_all(data).and_then(|()| fs::rename(backup, data)).unwrap();
+}
+
+/// Keeps the inode of the one file whose metadata a node checks, so that nothing shows the restoration.
+fn roll_back_volume(data: &Path, backup: &Path) {
+    let [original, copy] = [data, backup].map(|directory| directory.join("raft/log/committed"));
+    let bytes = fs::read(&copy).unwrap();
+    fs::rename(original, &copy).and_then(|()| fs::write(copy, bytes)).unwrap();
+    replace_directory(data, backup);
+}
+
+#[tokio::test]
+async fn resume_refuses_a_copied_disk_that_no_other_node_knows_to_be_old() {
+    check_refused_resumption(replace_directory).await;
+}
+
+#[tokio::test]
+async fn resume_refuses_a_disk_restored_in_place_that_no_other_node_knows_to_be_old() {
+    let restore_in_place = |data: &Path, backup: &Path| {
+        let path = data.join("raft/log/committed");
+        fs::rename(&path, data.with_file_name("committed")).and_then(|()| fs::remove_dir_all(data)).unwrap();
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::rename(data.with_file_name("committed"), path).unwrap();
+        copy_directory(backup, data);
+    };
+    check_refused_resumption(restore_in_place).await;
+}
+
+async fn check_refused_resumption(restore_disk: impl FnOnce(&Path, &Path)) {
+    let mut cluster = Cluster::new(3, 6);
+    restore_one_of_two_holders(&mut cluster, restore_disk).await;
+    // After a power loss, node 0 may know nothing about node 1's disk.
+    fs::remove_file(cluster.configs[0].data_directory.join("raft/log/committed")).unwrap();
+    cluster.start_nodes(&[0, 1]);
+    assert_eq!(cluster.resume_ledger(false).await, Err(ResumeError::DataLoss));
+    cluster.start_stopped_nodes().await;
+    assert!(cluster.client.get_bucket(cluster.parties.get_bucket_id(LOST_BUCKET)).await.unwrap().is_some());
 }
 
 #[tokio::test]
 async fn resume_refuses_a_disk_that_another_node_knows_to_be_old() {
     let mut cluster = Cluster::new(3, 6);
-    restore_one_of_two_holders(&mut cluster).await;
+    restore_one_of_two_holders(&mut cluster, roll_back_volume).await;
     cluster.start_nodes(&[0, 1]);
     assert_eq!(cluster.resume_ledger(false).await, Err(ResumeError::DataLoss));
     cluster.start_stopped_nodes().await;
@@ -244,7 +285,7 @@ async fn resume_waits_for_a_node_that_is_opening_its_files() {
 
 async fn check_missing_commits(is_log_purged: bool) {
     let mut cluster = Cluster::new(3, 6);
-    restore_one_of_two_holders(&mut cluster).await;
+    restore_one_of_two_holders(&mut cluster, roll_back_volume).await;
     // After a power loss, node 0 may know nothing about node 1's disk.
     fs::remove_file(cluster.configs[0].data_directory.join("raft/log/committed")).ok();
     cluster.start_nodes(&[0, 1]);
@@ -352,7 +393,7 @@ async fn an_empty_majority_starts_no_second_history() {
 }
 
 #[tokio::test]
-async fn a_cluster_whose_directories_were_all_copied_resumes() {
+async fn a_cluster_whose_directories_were_all_copied_resumes_by_one_command() {
     let mut cluster = Cluster::start(5).await;
     let workload = Workload::start(&cluster);
     workload.wait_for_progress().await;
@@ -362,6 +403,19 @@ async fn a_cluster_whose_directories_were_all_copied_resumes() {
         copy_directory(&config.data_directory, &copy);
         config.data_directory = copy;
     }
+    // The copies could be older than the last commit, and a restart does not change that.
+    for start_count in 1..=2 {
+        cluster.kill_nodes(&ALL_NODES);
+        let count_warnings = |cluster: &Cluster| cluster.read_output(0).matches("a copy of it that may be old").count();
+        let previous_count = count_warnings(&cluster);
+        cluster.start_nodes(&ALL_NODES);
+        let description = format!("node 0 waits at start {start_count}");
+        wait_until(&description, async || (count_warnings(&cluster) > previous_count).then_some(())).await;
+    }
+    assert_eq!(cluster.resume_ledger(false).await, Err(ResumeError::DataLoss));
+    cluster.resume_ledger(true).await.unwrap();
+    cluster.start_stopped_nodes().await;
+    cluster.kill_nodes(&ALL_NODES);
     cluster.start_stopped_nodes().await;
     workload.wait_for_progress().await;
     workload.check_nodes(&cluster, &ALL_NODES).await;

@@ -8,7 +8,7 @@
 
 use stateright::{Checker, Model, Property};
 
-use super::{NodeReport, PromiseBound, Reports, Survey};
+use super::{FileOrigin, NodeReport, PromiseBound, Reports, Survey};
 use crate::raft::reconfiguration::may_append_roster;
 use crate::raft::roster::{NodeSet, Roles};
 use crate::raft::types::{LogId, Vote};
@@ -26,6 +26,8 @@ struct Cluster {
     max_restart_count: u8,
     /// Limits the entries that are no roster, barrier or leader's first entry.
     max_proposal_count: u8,
+    /// Each old disk is a file copy, which its node recognizes. Any number of disks may then be old.
+    has_file_copies: bool,
     mutation: Option<Mutation>,
 }
 
@@ -229,6 +231,11 @@ impl Cluster {
             membership_number: number as u32,
             membership_nodes: self.get_nodes(number),
             certified_number: count_changes(&node.log) as u32,
+            file_origin: if self.has_file_copies && node.has_old_disk {
+                FileOrigin::Copied
+            } else {
+                FileOrigin::Original
+            },
             ..NodeReport::default()
         }
     }
@@ -336,7 +343,7 @@ impl Cluster {
         let stage = get_stage(&state.committed);
         let roles = self
             .get_roles(count_changes(&state.committed), if stage == Stage::Cancelled { stage } else { Stage::Joint });
-        (!roles.voters.iter().any(|voters| voters.has_majority_in(old_nodes))).then_some(())
+        (self.has_file_copies || !roles.voters.iter().any(|voters| voters.has_majority_in(old_nodes))).then_some(())
     }
 
     fn request_report(&self, state: &mut State, node: usize, peer: usize) -> Option<()> {
@@ -502,7 +509,7 @@ impl Model for Cluster {
 
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![Property::always(SAFETY, |_, state: &State| !state.is_violated)];
-        if matches!(self.mutation, None | Some(Mutation::CountLearnerLog)) {
+        if matches!(self.mutation, None | Some(Mutation::CountLearnerLog)) && !self.has_file_copies {
             properties.push(Property::always(LIVENESS, Self::can_elect_leader));
         }
         if self.mutation.is_none() {
@@ -539,6 +546,7 @@ fn build_change(
         max_election_count,
         max_restart_count,
         max_proposal_count: 0,
+        has_file_copies: false,
         mutation: None,
     }
 }
@@ -577,6 +585,15 @@ fn each_mutation_loses_a_committed_entry() {
         (Mutation::IgnoreBootIds, build_cluster(3, 1, 3)),
     ];
     cases.into_iter().for_each(check_mutation);
+}
+
+/// Without the copies' reports, the same omission and the same ignored configuration are mutations that lose an entry.
+#[test]
+fn no_number_of_file_copies_loses_a_committed_entry() {
+    let growth = build_change(&[&[0], &[0, 1], &[0, 1, 2]], Stage::Old, 1, 1);
+    for (mutation, cluster) in [(Mutation::OmitNode, build_cluster(3, 1, 2)), (Mutation::IgnoreConfiguration, growth)] {
+        check_safety(Cluster { has_file_copies: true, mutation: Some(mutation), ..cluster });
+    }
 }
 
 /// Node 0 leads, so it must hand over first in the changes that remove it.

@@ -88,10 +88,15 @@ impl Ledger {
         }
     }
 
+    /// Acts like a volume rollback: it keeps the inode of the one file whose metadata a node checks.
     fn restore_disk(&self, index: usize, backup: PathBuf) {
         let node = &self.operators.processes[index].node;
+        let [path, copy] = [&node.data_directory(), &backup].map(|directory| directory.join("raft/log/committed"));
+        let original = backup.with_extension("committed");
+        fs::rename(&path, &original).unwrap();
         delete_disk(node);
         copy_directory(backup, node.data_directory());
+        fs::rename(original, &path).and_then(|()| fs::write(path, fs::read(copy)?)).unwrap();
     }
 
     /// Loses every disk, restores `backup` on the first member, and starts the members.
@@ -141,6 +146,26 @@ fn first_node_sets_aside_the_history_that_it_started_from_an_old_disk() {
     assert_eq!(ledger.get_balance(), expected_balance);
     let files = list_files(&ledger.operators.processes[0].node.data_directory());
     assert!(files.iter().any(|path| path.to_str().unwrap().contains("/corrupt-")));
+}
+
+#[test]
+fn first_node_answers_nothing_from_a_file_copy_with_an_old_genesis_file() {
+    let mut ledger = Ledger::start(1);
+    ledger.transfer_credit();
+    let backup = ledger.copy_disk(0);
+    (0..2).for_each(|_| _ = ledger.add_node(None));
+    let expected_balance = ledger.transfer_credit();
+    ledger.kill_nodes(&[0, 1, 2]);
+    let node = &ledger.operators.processes[0].node;
+    delete_disk(node);
+    copy_directory(backup, node.data_directory());
+    ledger.start_nodes(&[0]);
+    ledger.operators.processes[0].wait_for_log("a copy of it that may be old");
+    ledger.start_nodes(&[1, 2]);
+    ledger.wait_until_ready();
+    assert_eq!(ledger.get_balance(), expected_balance);
+    let files = list_files(&ledger.operators.processes[0].node.data_directory());
+    assert!(!files.iter().any(|path| path.to_str().unwrap().contains("/corrupt-")));
 }
 
 #[test]
