@@ -53,6 +53,6 @@ After an accepted loss, owners' transactions wait for 15 s. A provider asks for 
 
 ## What remains
 
-- A majority of an earlier configuration with old disks and old genesis files answers until somebody tells it of the change. It cannot be distinguished from a ledger that never changed.
+- A majority of an earlier configuration with old disks and old genesis files answers until somebody tells it of the change. It cannot be distinguished from a ledger that never changed, unless the disks are [file copies](bugs/restored-ledger-disks-lose-records.md).
 - `committed` is synced only after a roster, so a power loss can hide the last commits from both checks. Terms from before the upgrade have no row, so a snapshot is not checked against them.
 - After an override, a caller that knows the lost configuration ignores the ledger's own until that has a higher number.

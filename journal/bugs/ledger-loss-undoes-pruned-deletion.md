@@ -1,6 +1,6 @@
 # After an accepted ledger loss, a bucket that was deleted under 0.3 is open again
 
-Status: open. Rank 4. Found by an independent model-run test.
+Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Class** unrestored deletion.
 
@@ -16,4 +16,9 @@ Status: open. Rank 4. Found by an independent model-run test.
 
 **Repeats** 2 of 2. The control passes.
 
-**Test** None. Its reproduction runs an earlier release, and no fixture is recorded yet.
+**Fix** A primary that cannot prove a closure asks the ledger to append its record again, and stores the proof of that. An upgraded provider scans its stored closures once more.
+Accepting the old proof was rejected, because one retired key could forge it.
+
+**Cost** One transaction and one record for each such bucket and primary. A bucket allows three at once, and one more a month. The provider must reach an upgraded ledger before the loss.
+
+**Test** `provider_replaces_its_single_signer_proof_of_a_pruned_closure`. It builds the old proof itself. The original reproduction needs release 0.3, and was not run again.

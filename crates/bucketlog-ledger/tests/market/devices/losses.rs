@@ -84,7 +84,7 @@ impl Model {
         for key in &self.revoked_keys {
             // A key whose enrollment is lost is an ordinary account, which has no credits.
             assert!(harness.transfer_as_device(*key).is_err(), "a revoked device has paid");
-            assert!(harness.request_as(*key, Some([0, 1, 3])).is_err(), "a revoked device has moved the bucket");
+            assert!(harness.close_bucket(*key, 0).is_err(), "a revoked device has deleted the bucket");
         }
         let Some(set) = harness.find_confirmed_set() else { return };
         assert!(self.revoked_keys.iter().all(|key| set.find_device(key).is_none()), "a revoked device is confirmed");
