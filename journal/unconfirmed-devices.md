@@ -27,6 +27,7 @@ which have had 2 s to store its proof, so any two include one of them. Until the
 
 - The ledger refuses each device from before the loss, in `resolve_key`. Clients retry, and exit 4.
 - `get_confirmed_device_set` fails. Every client that copies devices or a group key into a policy, or seals a blob to one, uses that. A revocation with the phrase therefore stays unfinished, and says so.
+- Such a revocation leaves the owner's key as the group key. The first version installed the new one, which a revoked device could unseal and use in other users' folders.
 - A primary keeps refusing a key that its stored record lists as revoked, whatever later records say.
 
 If two primaries never return, the owner revokes all earlier devices with the phrase. No device from before the loss has the resulting group key, so the set is confirmed without them.
@@ -44,3 +45,4 @@ pay, pair or share until then. Their reads and writes continue. The adoption of 
 - Both confirming primaries lack the proof, because one missed the revocation and the other lost its disk or withholds it, and the third is down.
 - The ledger has lost an import, and the replaced bucket was deleted before the revocation. No bucket that the ledger knows then has a primary with the proof.
 - The ledger lost the revocation before it first ran rules 5, so no proof was ever signed. The primaries still refuse the device.
+- The removal of a manager is an ordinary record, which no provider restores, even if `--with-enrolled` has made it.

@@ -8,6 +8,6 @@ Status: fixed. Rank 4. Found by a model-run trial of the documents.
 
 **Fix.** Each report has a hash of the object. While every log is empty, a survey waits until the hashes are equal, and names the nodes that differ.
 
-**Cost.** 32 bytes in each report.
+**Cost.** 8 bytes in each report.
 
 **Test.** `a_new_network_starts_only_with_equal_market_parameters`.

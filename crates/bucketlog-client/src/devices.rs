@@ -47,6 +47,15 @@ impl Client {
         }
     }
 
+    /// Returns true from an accepted ledger loss until the next revocation by `owner`. A device whose enrollment is lost
+    /// is not listed, but keeps its access to the buckets until then.
+    pub async fn may_omit_devices(&self, owner: PublicKey) -> Result<bool, Error> {
+        match self.ledger().query_market(&MarketQuery::MayOmitDevices(owner)).await? {
+            MarketAnswer::MayOmitDevices(may_omit) => Ok(may_omit),
+            _ => Err(report_mismatch()),
+        }
+    }
+
     /// Returns the owner of which `key` is or was a device, or else `key`.
     pub async fn get_account_key(&self, key: PublicKey) -> Result<PublicKey, Error> {
         match self.ledger().query_market(&MarketQuery::DeviceOwner(key)).await? {

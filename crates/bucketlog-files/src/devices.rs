@@ -20,6 +20,11 @@ const MAJORITY_TIMEOUT: Duration = Duration::from_secs(3);
 const SHARE_ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The shortest start of a key that selects a device.
 const MIN_KEY_DIGITS: usize = 8;
+/// Selects every device whose enrollment the ledger has lost, unless a current device has this name.
+const UNLISTED_NAME: &str = "unlisted";
+/// What a user must know while [`Client::may_omit_devices`] is true.
+pub const UNLISTED_DEVICES_NOTICE: &str = "the ledger has lost records, so a device that was enrolled in that time is not \
+    listed, but keeps its access; `bucketlog devices revoke unlisted` revokes all such devices";
 
 /// One of an owner's current or recently revoked devices.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -114,12 +119,39 @@ pub async fn enroll_device(
 /// From then on they can neither pay nor move or delete a bucket, and honest primaries refuse them. They can decrypt what
 /// is written to a bucket until [`finish_revocation`] or [`update_bucket_keys`] has returned for it. A repeat returns the
 /// same devices.
+///
+/// The name `unlisted` selects the devices whose enrollments an accepted ledger loss has given up. Every revocation ends
+/// their access, because it gives the new group key only to listed devices.
 pub async fn revoke_device(client: &Client, keys: &Keys, name: &str, with_enrolled: bool) -> Result<Vec<DeviceInfo>> {
     let mut rejection = None;
     for _ in 0..MAX_CHANGE_ATTEMPTS {
         let set = client.get_device_set(keys.owner_key()).await?;
         let devices = set.as_ref().map(|set| describe_devices(keys, set)).unwrap_or_default();
-        let revoked = select_revoked_devices(devices, &keys.device_key(), name, with_enrolled)?;
+        let unlisted_name: DeviceName = UNLISTED_NAME.parse().expect("the name is valid");
+        let is_unlisted = name.parse().as_ref() == Ok(&unlisted_name)
+            && devices.iter().all(|device| device.is_revoked || device.name != unlisted_name);
+        let revoked = match select_revoked_devices(devices, &keys.device_key(), name, with_enrolled) {
+            Err(FileError::DeviceRevoked) => return Err(FileError::DeviceRevoked),
+            _ if is_unlisted && set.is_none() => {
+                let reason =
+                    "the ledger lists no device; enroll one with `bucketlog init --recover`, and repeat this there";
+                return Err(FileError::InvalidInput(reason.to_owned()));
+            }
+            _ if is_unlisted => {
+                let key = PublicKey([0; 32]);
+                vec![DeviceInfo {
+                    name: unlisted_name,
+                    key,
+                    enrolled_by: None,
+                    enrollment_time_ms: 0,
+                    is_revoked: false,
+                }]
+            }
+            Err(error) if client.may_omit_devices(keys.owner_key()).await? => {
+                return Err(FileError::InvalidInput(format!("{error}; {UNLISTED_DEVICES_NOTICE}")));
+            }
+            result => result?,
+        };
         let Some(set) = set.filter(|_| revoked.iter().any(|device| !device.is_revoked)) else { return Ok(revoked) };
         if let Some((_, error)) = rejection.take_if(|(version, _)| *version == set.version) {
             return Err(error);

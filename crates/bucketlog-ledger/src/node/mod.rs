@@ -131,7 +131,7 @@ enum Phase {
     /// The storage is not open.
     Closed,
     /// The node is asking the others what it may have forgotten. Raft is not running.
-    Starting(NodeReport, WaitReason),
+    Starting(Box<NodeReport>, WaitReason),
     Running(Arc<Replica>),
     /// The ledger has removed this node. It only tells callers the later configuration.
     Retired,

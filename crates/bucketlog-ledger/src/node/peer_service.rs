@@ -65,7 +65,7 @@ impl Node {
         let replica = match (&*self.phase.read(), &request) {
             (Phase::Running(replica), _) => replica.clone(),
             (Phase::Starting(report, _), Request::Report) => {
-                return Ok(encode_reply(self.peers.complete_report(report.clone())));
+                return Ok(encode_reply(self.peers.complete_report((**report).clone())));
             }
             (Phase::Retired, _) => return Err(io::Error::other("the node has left the ledger")),
             (Phase::Starting(..), Request::Resume(survey)) => {

@@ -77,7 +77,7 @@ pub async fn find_bound(
         node.learn_index(&report.nodes);
         node.learn_index(&node.peers.get_known().membership.nodes);
         keep_files_after_loss(node).await?;
-        *node.phase.write() = super::Phase::Starting(report.clone(), WaitReason::Restart);
+        *node.phase.write() = super::Phase::Starting(report.clone().into(), WaitReason::Restart);
         let voter_position = node.voter_position.lock().take().map(|position| *position.lock());
         if !report.is_empty && voter_position.is_some_and(|position| position <= *log.synced_position.lock()) {
             // This process wrote the log itself, so it knows that the files lack nothing.
@@ -139,7 +139,7 @@ async fn wait_for_resolution(node: &Node, own_report: &NodeReport) -> Resolution
             tracing::warn!(%reason, "this node waits, because it cannot tell whether its disk is current");
             warning_time = Instant::now() + WARNING_INTERVAL;
         }
-        *node.phase.write() = super::Phase::Starting(own_report.clone(), reason);
+        *node.phase.write() = super::Phase::Starting(own_report.clone().into(), reason);
         survey = Survey::from_reports(&reports);
         sleep(POLL_INTERVAL).await;
     }

@@ -116,7 +116,7 @@ impl Peers {
         NodeReport {
             membership_number: known.get_number(),
             membership_nodes: NodeSet::from_members(&known.nodes),
-            market_hash: blake3::hash(&bucketlog_proof::encode(&self.genesis.market)).into(),
+            market_hash: xxhash_rust::xxh3::xxh3_64(&bucketlog_proof::encode(&self.genesis.market)),
             ..report
         }
     }

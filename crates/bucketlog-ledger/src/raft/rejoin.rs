@@ -43,7 +43,7 @@ pub struct NodeReport {
     /// The latest committed entry that each other node is known to have synced.
     pub peer_ids: BTreeMap<NodeIndex, LogId>,
     /// The hash of the `market` object in the node's genesis file.
-    pub market_hash: [u8; 32],
+    pub market_hash: u64,
     pub is_leader: bool,
     /// True once the node has caught up after its latest start, unless its disk is stalled.
     pub is_voter: bool,

@@ -252,10 +252,20 @@ impl<S: Store> Ledger<S> {
         if !(min_version..=row.set.version).contains(&revocation.version) || row.set.group.key == revocation.group.key {
             return Err(DeviceRejection::Outdated.into());
         }
+        let is_kept = |device: &&Device| find_sealed_secret(revocation, device).is_some();
+        let is_rotation = row.set.devices.iter().all(|device| is_kept(&device));
+        let unconfirmed =
+            split_error(self.view().check_devices_confirmed(&row, row.set.devices.iter().filter(is_kept)))?;
         // The number of enrollments bounds that of the revocations that remove a device.
-        if row.set.devices.iter().all(|device| find_sealed_secret(revocation, device).is_some()) {
+        if is_rotation {
+            unconfirmed.clone()?;
             let unit = self.check_device_allowance(sender, &owner)?;
             self.spend_allowance(unit);
+        }
+        self.record_rotation(&owner);
+        // Other users' folders would admit a revoked device that gets the new group key.
+        if unconfirmed.is_err() {
+            return Ok(self.withdraw_group_key(owner, row, revocation)?);
         }
         Ok(self.apply_revocation(owner, row, revocation, is_owner)?)
     }
@@ -285,12 +295,22 @@ impl<S: Store> Ledger<S> {
         if !is_exposed {
             return self.apply_revocation(*owner, row, revocation, true);
         }
-        // One revoked device has the restored group key, and another has the current one. The owner's key, which no
-        // device has, is the group key until a client generates one. The sealed secrets stay, to decrypt earlier entries.
+        // One revoked device has the restored group key, and another has the current one.
+        self.withdraw_group_key(*owner, row, revocation)
+    }
+
+    /// Applies `revocation` without its group key. The owner's key, which no device has, is the group key until a client
+    /// generates one. The sealed secrets stay, to decrypt earlier entries.
+    fn withdraw_group_key(
+        &mut self,
+        owner: PublicKey,
+        row: DeviceRow,
+        revocation: &Revocation,
+    ) -> Result<(), StoreError> {
         let kept = row.set.devices.iter().filter(|device| find_sealed_secret(revocation, device).is_some());
         let sealed_secrets = kept.map(|device| (device.key, device.sealed_secret.clone())).collect();
-        let group = GroupKey { key: *owner, ..row.set.group.clone() };
-        self.apply_revocation(*owner, row, &Revocation { version: revocation.version, group, sealed_secrets }, true)
+        let group = GroupKey { key: owner, ..row.set.group.clone() };
+        self.apply_revocation(owner, row, &Revocation { version: revocation.version, group, sealed_secrets }, true)
     }
 
     /// With `outdates_owner_requests`, no revocation that the owner has signed before can follow.

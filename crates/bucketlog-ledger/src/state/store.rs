@@ -98,6 +98,7 @@ pub(crate) enum TableId {
     RestoredLosses = 167,
     LastPredecessors = 168,
     EnrollmentVersions = 169,
+    RotatedLosses = 171,
     Cases = 23,
     Verdicts = 24,
     Disputes = 25,

@@ -83,6 +83,8 @@ pub enum MarketQuery {
     UnrestoredLoss(ProviderId),
     /// The bucket that this one has last replaced, unless that precedes rule version 5.
     LastPredecessor(BucketId),
+    /// Whether an accepted loss may have given up the enrollment of a device of this owner that still has access.
+    MayOmitDevices(PublicKey),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -123,6 +125,7 @@ pub enum MarketAnswer {
     ConfirmedDevices(Result<Option<Box<crate::devices::DeviceSet>>, String>),
     UnrestoredLoss(Option<u64>),
     LastPredecessor(Option<BucketId>),
+    MayOmitDevices(bool),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

@@ -68,6 +68,9 @@ async fn list_devices(context: &Context) -> Result<()> {
     if devices.iter().any(|device| device.key == own_key && device.is_revoked) {
         print_diagnostic(&format!("warning: {}", FileError::DeviceRevoked));
     }
+    if client.may_omit_devices(keys.owner_key()).await? {
+        print_diagnostic(&format!("warning: {}", devices::UNLISTED_DEVICES_NOTICE));
+    }
     warn_if_phrase_is_stored(context, &keys)?;
     let find_name = |key: PublicKey| match devices.iter().find(|device| device.key == key) {
         Some(device) => device.name.to_string(),

@@ -266,6 +266,39 @@ fn devices_wait_for_the_late_restoration_of_a_revocation() {
 }
 
 #[test]
+fn device_whose_enrollment_is_lost_can_be_revoked() {
+    let options = ClusterOptions { ledger_node_count: 3, provider_count: 3, ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with(options);
+    let user = cluster.create_owner().user;
+    // Its log is complete once it has caught up.
+    restart_nodes(&cluster, &["ledger-2"], 0);
+    cluster.start_all();
+    cluster.kill_node("ledger-2");
+    let phone = crate::devices::pair_device(&cluster, &user, "phone");
+    phone.put_text("earlier", "earlier");
+    restart_nodes(&cluster, &["ledger-0", "ledger-1", "ledger-2"], 2);
+    user.get_stdout(&["ledger", "resume", "--config", &get_config_file(&cluster), "--accept-data-loss"], b"");
+    let has_notice =
+        || String::from_utf8_lossy(&user.run_command(&["devices"], b"").stderr).contains("revoke unlisted");
+    assert!(has_notice());
+    user.assert_failure(&["devices", "revoke", "phone"], b"", 1, "revoke unlisted");
+    user.get_json(&["devices", "revoke", "unlisted"]);
+    assert!(!has_notice());
+
+    user.put_text("later", "later");
+    assert_eq!(user.get_text("earlier"), "earlier");
+    let (keys, phone_keys) = (user.load_keys(&cluster), phone.load_keys(&cluster));
+    let policy = block_on(async {
+        let bucket = keys.derive_owner_access().bucket();
+        crate::audits::create_client(&cluster).open_bucket(bucket, keys.signing_key()).await?.get_policy().await
+    });
+    let recipients = Vec::from_iter(policy.unwrap().list_recipients());
+    let known_keys = [phone_keys.device_key(), phone_keys.to_member_keys(None).signing_key().public_key()];
+    assert!(recipients.len() == 2 && known_keys.iter().all(|key| !recipients.contains(key)), "{recipients:?}");
+    phone.assert_failure(&["append", "-"], b"blob", 1, "lost this device's enrollment");
+}
+
+#[test]
 fn providers_restore_a_revocation_that_an_accepted_loss_gave_up() {
     let (cluster, Owner { user, phrase, primaries }) = start_cluster();
     let (phone, friend) = (crate::devices::pair_device(&cluster, &user, "phone"), cluster.create_owner().user);

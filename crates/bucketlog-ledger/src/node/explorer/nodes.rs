@@ -19,7 +19,7 @@ fn list_reports(node: &Node) -> (Vec<Member>, Vec<Option<NodeReport>>) {
         }
         match &*node.phase.read() {
             Phase::Running(replica) => Some(replica.create_report()),
-            Phase::Starting(report, _) => Some(report.clone()),
+            Phase::Starting(report, _) => Some((**report).clone()),
             Phase::Closed | Phase::Retired => None,
         }
     };

@@ -11,6 +11,8 @@ use crate::state::{ApplyError, Ledger, Outcome, Store, StoreError, View};
 
 /// By provider: the time of the latest accepted loss after which it has submitted all of its proofs.
 const RESTORED_LOSSES: Table<ProviderId, u64> = Table::new(TableId::RestoredLosses);
+/// By owner: the time of the latest accepted loss after which the owner or a device has replaced the group key.
+const ROTATED_LOSSES: Table<PublicKey, u64> = Table::new(TableId::RotatedLosses);
 
 impl<S: Store> Ledger<S> {
     pub(in crate::state) fn confirm_restoration(
@@ -23,6 +25,12 @@ impl<S: Store> Ledger<S> {
         check_field("time of the accepted loss", expected_time_ms, loss_time_ms)?;
         RESTORED_LOSSES.put(&mut self.store, sender, &loss_time_ms);
         Ok(Outcome::Applied)
+    }
+
+    pub(super) fn record_rotation(&mut self, owner: &PublicKey) {
+        if let Some(loss) = self.summary.accepted_loss {
+            ROTATED_LOSSES.put(&mut self.store, owner, &loss.time_ms);
+        }
     }
 }
 
@@ -39,28 +47,38 @@ impl<S: Store> View<'_, S> {
         owner: &PublicKey,
     ) -> Result<Option<DeviceSet>, ApplyError> {
         let Some(row) = DEVICE_SETS.get(self.store, owner)? else { return Ok(None) };
-        // No device from before the loss has the group key once a revocation has removed all of them.
-        let is_replaced = self.summary.accepted_loss.is_none_or(|loss| row.revocation_uptime_ms > loss.uptime_ms)
-            && !row.set.devices.iter().any(|device| self.precedes_loss(device));
-        if !is_replaced {
-            self.check_primaries_restored(&row)?;
+        match self.may_omit_devices(owner)? {
+            true => self.check_primaries_restored(&row)?,
+            false => self.check_devices_confirmed(&row, &row.set.devices)?,
         }
         Ok(Some(row.set))
+    }
+
+    /// Returns true if a device whose enrollment is lost may have the group key of `owner`, and access at its primaries.
+    pub(in crate::state) fn may_omit_devices(&self, owner: &PublicKey) -> Result<bool, StoreError> {
+        let Some(loss) = self.summary.accepted_loss else { return Ok(false) };
+        Ok(ROTATED_LOSSES.get(self.store, owner)? != Some(loss.time_ms))
     }
 
     /// Fails if a lost revocation may have removed the current device `key` of `owner`.
     pub(super) fn check_device_confirmed(&self, owner: &PublicKey, key: &PublicKey) -> Result<(), ApplyError> {
         if self.summary.accepted_loss.is_some()
             && let Some(row) = DEVICE_SETS.get(self.store, owner)?
-            && row.set.find_device(key).is_some_and(|device| self.precedes_loss(device))
         {
-            self.check_primaries_restored(&row)?;
+            self.check_devices_confirmed(&row, row.set.find_device(key))?;
         }
         Ok(())
     }
 
-    fn precedes_loss(&self, device: &Device) -> bool {
-        self.summary.accepted_loss.is_some_and(|loss| device.enrollment_time_ms <= loss.time_ms)
+    /// Fails if a lost revocation may have removed one of `devices`, which `row` lists.
+    pub(super) fn check_devices_confirmed<'a>(
+        &self,
+        row: &DeviceRow,
+        devices: impl IntoIterator<Item = &'a Device>,
+    ) -> Result<(), ApplyError> {
+        let precedes_loss =
+            |device: &Device| self.summary.accepted_loss.is_some_and(|loss| device.enrollment_time_ms <= loss.time_ms);
+        if devices.into_iter().any(precedes_loss) { self.check_primaries_restored(row) } else { Ok(()) }
     }
 
     /// Two primaries suffice after the restoration period, so that no single one can withhold the confirmation. They

@@ -320,6 +320,7 @@ impl<S: Store> View<'_, S> {
                 MarketAnswer::ConfirmedDevices(result.map_err(|rejection| rejection.to_string()))
             }
             MarketQuery::UnrestoredLoss(provider) => MarketAnswer::UnrestoredLoss(self.find_unrestored_loss(provider)?),
+            MarketQuery::MayOmitDevices(owner) => MarketAnswer::MayOmitDevices(self.may_omit_devices(owner)?),
             MarketQuery::Appointments(owner) => MarketAnswer::Appointments(self.list_appointments(owner)?),
             MarketQuery::AcceptedManager(bucket) => {
                 let manager = self.get_delegation(bucket)?.map(|delegation| delegation.manager);

@@ -80,15 +80,18 @@ impl Model {
         self.holders.entry(group_key).or_default().extend(keys.into_iter().filter(|_| group_key != OWNER));
     }
 
-    fn check_invariants(&self, harness: &mut Harness) {
+    /// `resumed_group_key` is the group key of the state from which the ledger has resumed.
+    fn check_invariants(&self, harness: &mut Harness, resumed_group_key: PublicKey) {
         for key in &self.revoked_keys {
             // A key whose enrollment is lost is an ordinary account, which has no credits.
             assert!(harness.transfer_as_device(*key).is_err(), "a revoked device has paid");
             assert!(harness.close_bucket(*key, 0).is_err(), "a revoked device has deleted the bucket");
         }
+        let group_key = harness.get_device_set().group.key;
+        let is_exposed = self.holders.get(&group_key).is_some_and(|keys| !keys.is_disjoint(&self.revoked_keys));
+        assert!(!is_exposed || group_key == resumed_group_key, "a revoked device has a later group key");
         let Some(set) = harness.find_confirmed_set() else { return };
         assert!(self.revoked_keys.iter().all(|key| set.find_device(key).is_none()), "a revoked device is confirmed");
-        let is_exposed = self.holders.get(&set.group.key).is_some_and(|keys| !keys.is_disjoint(&self.revoked_keys));
         assert!(!is_exposed, "a revoked device has the confirmed group key");
     }
 }
@@ -104,7 +107,7 @@ fn run_model(seed: u64) {
     };
     let mut random = StdRng::seed_from_u64(!seed);
     let ((mut model, original), (_, mut harness)) = (build_history(8), build_history(random.random_range(0..8)));
-    let record = original.list_revocation_records().pop();
+    let (record, resumed_group_key) = (original.list_revocation_records().pop(), harness.get_device_set().group.key);
     harness.accept_loss();
     // One primary has no proof, or withholds it.
     let (mut absent_indexes, faulty_index) = (vec![0, 1, 2, 3], random.random_range(0..3));
@@ -127,7 +130,7 @@ fn run_model(seed: u64) {
                 model.change_devices(&mut harness, &mut random, step == 2);
             }
         }
-        model.check_invariants(&mut harness);
+        model.check_invariants(&mut harness, resumed_group_key);
     }
     for device in harness.find_confirmed_set().unwrap().devices {
         harness.transfer_as_device(device.key).unwrap();
