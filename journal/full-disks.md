@@ -24,7 +24,7 @@ reserve between both states honors the earlier ones. A blob needs a quorum that 
 | Small proposals may use the deletion reserve | Not built. They would use it up, and then lapse as before. |
 | **Peers announce their space** | Chosen. It adds a notice to version 3 of the links. |
 
-An active primary now catches up for as long as it votes. Beyond that it copies a bucket only if the bucket's live bytes have fallen below those of its own copy.
+An active primary now catches up for as long as it votes. Beyond that it copies a bucket only if the bucket's live bytes have fallen below those of its own copy, or [if a round needs its vote](bugs/full-primary-that-missed-a-write-blocks-repair.md).
 
 **A wrong guess.** The first version started such a copy only if an upper bound of its size fit the reserve. It passed in the simulator, and failed on a real disk of 200 MiB: the user had deleted what the provider had
 missed, which the checkpoints do not show. A copy may now try with the first half of the deletion reserve, and only the second half needs the bound.

@@ -6,7 +6,7 @@ use bucketlog_proof::{Checkpoint, HashedRange, SignedEntry, VerifiedCheckpoint};
 use super::Bucket;
 use super::admission::fits_deletion_reserve;
 use crate::context::Context;
-use crate::message::count_entry_bytes;
+use crate::message::{ProposeMessage, count_entry_bytes};
 use crate::{DiskSpace, Storage};
 
 /// About what an entry takes on disk apart from its blob.
@@ -16,6 +16,8 @@ const ENTRY_OVERHEAD_BYTES: u64 = size_of::<SignedEntry>() as u64;
 const DELETION_RESERVE_FACTOR: u64 = 4;
 /// A range may also use that half if it had this many times the bytes that it stores, before its blobs were deleted.
 const DELETED_RANGE_FACTOR: u64 = 16;
+/// A proposal of this age has outlasted two retries, so the other two primaries probably cannot finish its round.
+const STALLED_PROPOSAL_AGE_MS: u64 = 1000;
 
 impl Bucket {
     pub(super) fn get_peer_disk_space(&self, context: &Context<impl Storage>, index: usize) -> DiskSpace {
@@ -41,13 +43,14 @@ impl Bucket {
 
     /// Returns true if the disk has room for a copied range of `entry_count` entries and `blob_bytes`.
     ///
-    /// An active primary copies as long as it votes. Beyond that, it copies only what leads to a net deletion.
+    /// An active primary copies as long as it votes. Beyond that, it copies only what leads to a net deletion, or what a
+    /// stalled round needs.
     pub(super) fn has_room_for_copy(&self, context: &Context<impl Storage>, entry_count: u64, blob_bytes: u64) -> bool {
         let (storage, range_bytes) = (&context.storage, count_stored_bytes(entry_count, blob_bytes));
         if storage.has_room(range_bytes) {
             return self.is_active() || storage.has_free_space();
         }
-        let Some(target) = self.get_shrunk_target() else { return false };
+        let Some(target) = self.get_admitted_target(context) else { return false };
         // This is only an upper bound, because a copy omits the blobs that are deleted by now.
         let max_blob_bytes = target.byte_count.saturating_sub(self.end.byte_count).min(target.live_byte_count);
         let max_bytes = count_stored_bytes(target.size.saturating_sub(self.end.frontier.size()), max_blob_bytes);
@@ -58,7 +61,11 @@ impl Bucket {
     /// Returns true if a range of `entry_count` entries is worth a fetch although its upper bound does not fit, because its
     /// blobs may be deleted. After a range that was too large, that takes a further deletion.
     pub(super) fn may_probe_range(&self, context: &Context<impl Storage>, entry_count: u64) -> bool {
-        self.get_shrunk_target().is_some_and(|target| count_deleted_bytes(target) > self.refused_deleted_bytes)
+        // A stalled round's checkpoint may be unknown, and a response includes it.
+        let next_round = self.phase.target().map_or(self.checkpoint.round, |target| target.checkpoint.round) + 1;
+        let has_deletion = |target| count_deleted_bytes(target) > self.refused_deleted_bytes;
+        (self.get_admitted_target(context).is_some_and(has_deletion)
+            || self.has_stalled_round_after(context, next_round))
             && context.storage.has_deletion_room(count_stored_bytes(entry_count, 0))
     }
 
@@ -75,7 +82,7 @@ impl Bucket {
             self.refused_deleted_bytes = 0;
             return true;
         }
-        let Some(target) = self.get_shrunk_target().filter(|_| range.starts_at(size)) else { return false };
+        let Some(target) = self.get_admitted_target(context).filter(|_| range.starts_at(size)) else { return false };
         let Ok(end) = range.verify(checkpoint, size) else { return false };
         let (stored_bytes, original_bytes) =
             (count_stored_bytes(entry_count, blob_bytes), end.byte_count.saturating_sub(self.end.byte_count));
@@ -86,10 +93,32 @@ impl Bucket {
         is_admitted
     }
 
-    /// Returns the target of this active primary's copy, if that has fewer live bytes than its own log.
-    fn get_shrunk_target(&self) -> Option<&Checkpoint> {
-        let target = self.phase.target().map(|target| &target.checkpoint);
-        target.filter(|target| self.is_active() && target.live_byte_count < self.checkpoint.live_byte_count)
+    /// Returns the target of this active primary's copy, if the copy may use the deletion reserve: the target has fewer live
+    /// bytes than its own log, or a stalled round follows it and the rest of the copy may fit.
+    fn get_admitted_target(&self, context: &Context<impl Storage>) -> Option<&Checkpoint> {
+        let target = &self.phase.target().filter(|_| self.is_active())?.checkpoint;
+        let copied_bytes = self.end.byte_count.saturating_sub(self.checkpoint.byte_count);
+        let min_blob_bytes = target.live_byte_count.saturating_sub(self.checkpoint.live_byte_count + copied_bytes);
+        let is_admitted = target.live_byte_count < self.checkpoint.live_byte_count
+            || (self.has_stalled_round_after(context, target.round)
+                && context.storage.has_deletion_room(min_blob_bytes));
+        is_admitted.then_some(target)
+    }
+
+    /// Returns true if a peer still repeats a proposal for a round after `round`, and so lacks a quorum, while a seal or an
+    /// entry waits for which a full disk votes. The proposal is an unverified hint.
+    fn has_stalled_round_after(&self, context: &Context<impl Storage>, round: u64) -> bool {
+        let has_own_work = || {
+            self.get_seal_request().is_some()
+                || (!self.queue.is_empty()
+                    && fits_deletion_reserve(context, self.queue.iter().map(|(_, queued)| &queued.entry)))
+        };
+        self.is_active()
+            && self.early_proposals.iter().any(|(_, ProposeMessage { proposal, entries, .. }, _)| {
+                proposal.round > round
+                    && context.get_ledger_time_ms().saturating_sub(proposal.time_ms) >= STALLED_PROPOSAL_AGE_MS
+                    && (fits_deletion_reserve(context, entries.iter()) || has_own_work())
+            })
     }
 
     /// Returns true if only a checkpoint that this primary lacks can show whether a copy would free space.

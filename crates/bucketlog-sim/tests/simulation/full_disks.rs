@@ -2,12 +2,12 @@
 
 use bucketlog_proof::WindowConfig;
 use bucketlog_protocol::{Message, ShardConfig};
-use bucketlog_sim::Cluster;
 use bucketlog_sim::client::{Operation, Outcome, WriteOptions};
 use bucketlog_sim::disk::Reserve;
 use bucketlog_sim::packet::{Node, Packet};
 use bucketlog_sim::random::Random;
 use bucketlog_sim::topology::Topology;
+use bucketlog_sim::{Cluster, PROGRESS_TIMEOUT_US};
 
 use crate::script::{A, B, SECOND_US, Script, X};
 
@@ -151,4 +151,71 @@ fn full_provider_stores_no_decided_proposal() {
     let disk = script.providers[B].disk.0.borrow();
     let state = &disk.current.buckets[&script.bucket].state;
     assert!(state.end.frontier.size() == 0 && state.pending.iter().all(|pending| pending.list_staged().is_empty()));
+}
+
+/// Returns a bucket whose primary B is full and has missed `missed_count` blobs, and whose primary X is dead.
+fn start_with_full_and_dead_primaries(missed_count: usize, is_restarted: bool, reserve_bytes: u64) -> Script {
+    let mut script = Script::start_with_providers(6, ShardConfig::default());
+    script.save_blobs(2);
+    fill_disk(&mut script, B, Reserve::Deletions(reserve_bytes));
+    if is_restarted {
+        script.cut_power(B);
+    }
+    script.save_blobs(missed_count);
+    if is_restarted {
+        script.power_on(B);
+        script.run_for(5 * SECOND_US);
+    }
+    assert_eq!(script.get_stored_counts(B), (2, 2));
+    script.cut_power(X);
+    script
+}
+
+#[test]
+fn full_primary_that_missed_blobs_catches_up_for_a_round_that_needs_its_vote() {
+    for case in 0..16 {
+        let [is_restarted, is_peer_connected, is_deletion, is_sent_to_full] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let mut script = start_with_full_and_dead_primaries(3, is_restarted, 1 << 20);
+        if is_peer_connected {
+            fill_disk(&mut script, X, Reserve::None);
+            script.power_on(X);
+        }
+        let bucket = script.bucket;
+        let entry = match is_deletion {
+            true => script.create_delete_entry(bucket, 0..1),
+            false => script.create_policy_entry(bucket, false),
+        };
+        let first_provider = Some(if is_sent_to_full { B } else { A });
+        let request_index = script.start_write(entry, WriteOptions { first_provider, ..Default::default() });
+        assert!(matches!(script.wait_for_outcome(request_index), Outcome::Saved { .. }), "case {case}");
+        script.run_for(SECOND_US);
+        assert_eq!(script.get_stored_counts(B).0, 6, "case {case}");
+    }
+}
+
+#[test]
+fn repair_ends_beside_a_full_primary_that_missed_blobs() {
+    for case in 0..4 {
+        let [is_restarted, has_stalled_blob] = [1, 2].map(|bit| case & bit != 0);
+        let mut script = start_with_full_and_dead_primaries(3, is_restarted, 1 << 20);
+        if has_stalled_blob {
+            script.start_write_at(A, false);
+        }
+        script.set_repair_delay(6_000);
+        let bucket = script.bucket;
+        let is_repaired = |cluster: &Cluster| !cluster.env.checker.list_members(&bucket).contains(&X);
+        assert!(script.run_until(2 * PROGRESS_TIMEOUT_US, is_repaired), "case {case}");
+    }
+}
+
+#[test]
+fn full_primary_copies_nothing_for_a_round_if_the_missed_blobs_exceed_its_reserve() {
+    let mut script = start_with_full_and_dead_primaries(3, false, 2500);
+    let bucket = script.bucket;
+    let entry = script.create_policy_entry(bucket, false);
+    let request_index = script.start_write(entry, WriteOptions { first_provider: Some(A), ..Default::default() });
+    script.run_for(10 * SECOND_US);
+    assert_eq!(script.get_stored_counts(B), (2, 2));
+    script.providers[B].disk.0.borrow_mut().is_full = false;
+    assert!(matches!(script.wait_for_outcome(request_index), Outcome::Saved { .. }));
 }
