@@ -4,6 +4,7 @@
 //! exchange of reports are abstractions, whose real code the simulator checks. The Byzantine primary has signed every
 //! possible statement. Blobs and timeouts are not modeled, and [`EpochModel`] covers epochs.
 
+mod attempts;
 mod authenticators;
 mod epochs;
 mod locks;
@@ -16,6 +17,7 @@ use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
+pub use self::attempts::AttemptModel;
 pub use self::authenticators::EntryRule;
 pub use self::epochs::{EpochModel, Flaw};
 pub use self::startup::StartupModel;

@@ -1,6 +1,6 @@
 //! The model checks that are small enough to run with the other tests.
 
-use bucketlog_sim::model::{EntryRule, EpochModel, Flaw, RoundModel, StartupModel};
+use bucketlog_sim::model::{AttemptModel, EntryRule, EpochModel, Flaw, RoundModel, StartupModel};
 
 fn check_model(model: RoundModel) {
     if let Err(violation) = model.check_states(2) {
@@ -145,5 +145,21 @@ fn authenticators_neither_forge_nor_block_and_each_clause_of_their_rule_is_neede
     check_model(build_model(EntryRule::Complete));
     for rule in [EntryRule::NoDecision, EntryRule::NoFollowerVote, EntryRule::OneVote, EntryRule::UnverifiedProposer] {
         assert!(build_model(rule).check_states(1).is_err(), "{rule:?} passes");
+    }
+}
+
+#[test]
+fn numbered_attempts_finish_a_contested_round_without_the_ledger_only_by_voiding_a_decision() {
+    for has_byzantine_primary in [false, true] {
+        let model = AttemptModel { has_byzantine_primary, has_second_decision: true, protects_first_decision: false };
+        let state_count = model.check_states(2).unwrap_or_else(|violation| panic!("{model:?} {violation}"));
+        println!("{model:?} has {state_count} states");
+        for (model, expected) in [
+            (AttemptModel { protects_first_decision: true, ..model }, "no decision is voided\" after:"),
+            (AttemptModel { has_second_decision: false, ..model }, "and the ledger finish\" after:"),
+        ] {
+            let violation = model.check_states(2).expect_err("the model has no violation");
+            assert!(violation.contains(expected), "{model:?} {violation}");
+        }
     }
 }
