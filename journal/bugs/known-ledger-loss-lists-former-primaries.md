@@ -1,19 +1,19 @@
-# After an accepted ledger loss, a new device cannot find a migrated bucket
+# After an accepted ledger loss, a new device could not find a migrated bucket
 
-Status: open. Rank 3. Found by an independent model-run test.
+Status: fixed. Rank 3.
 
-**Class** stall.
+**Found by** an independent model-run test.
 
-**Trigger** Ordinary faults. The ledger loses a migration, and no provider has its proof. The script deletes `lookups/`, which the documentation allows "without loss".
+**Symptom.** The ledger loses a migration, and no provider has its proof. `init --recover` exited 0 with a warning, and `get` exited 4, because the ledger listed the former primaries.
 
-**Got** `init --recover` exits 0 with a warning. `get` exits 4 for the observed 70 s, because the ledger lists the former primaries. The device that saw the migration keeps writing.
+**Cause.** A restoration needed the ledger's proof from `lookups/`. That directory is a cache, and is filled only after the activation, at 100 buckets a second, while a repair moves up to 400.
 
-**Expected** Providers restore the migration. Otherwise the loss of that device makes the data unreachable.
+**Fix.** A provider stores each activation in `activations/` before its feed cursor passes the record, which needs no further call. After a loss, it reports those that the ledger lacks and of which it has no proof.
+The ledger restores one on equal reports of two primaries of the sealed epoch, of which one is honest. It counts reports only for 7 days after an accepted loss, so that two colluding primaries cannot otherwise move a bucket.
 
-**Cause** `restore_epochs` (bucketlog-provider/src/ledger/restoration.rs) needs the ledger's proof from `lookups/`, which is filled only from the ledger, and after the activation.
+**Rejected.** Fetching the proof before the feed applies the activation would lengthen every migration's write pause, and delay the decisions behind it. Reports of the new primaries show no authority, because anyone can register three providers.
 
-**Same mistake** None found.
+**Cost.** One unsynced file of about 1 KB for each moved bucket and provider, and one step and one table in version 5 of the rules. Nothing is restored if two former primaries are gone, or lost power before the file was written back.
 
-**Repeats** 2 of 2. The control passes.
-
-**Test** `tests/known-bugs/3-ledger/known-ledger-loss-lists-former-primaries.py`, an expected failure.
+**Test.** `activation_without_a_proof_is_restored_on_equal_reports_of_two_former_primaries` and the test after it cover the ledger. [The script](../../tests/known-bugs/fixed/known-ledger-loss-lists-former-primaries.py), which
+showed the bug, covers the providers.

@@ -155,6 +155,14 @@ pub enum MigrationStep {
     ProveSize(Box<SignedCheckpoint>),
     /// The last checkpoint that the sender held of a closed bucket, which shows the written bytes that it is owed for.
     ReportUsage { bucket: BucketId, checkpoint: Option<Box<SignedCheckpoint>> },
+    /// The sender, a primary of the sealed epoch, has read this activation in its feed at ledger time `time_ms`. After an
+    /// accepted loss, the reports of two such primaries restore it.
+    ReportActivation {
+        target: BucketRecord,
+        seal: Box<SignedCheckpoint>,
+        first_checkpoint: Box<SignedCheckpoint>,
+        time_ms: u64,
+    },
 }
 
 impl MigrationStep {
@@ -163,6 +171,7 @@ impl MigrationStep {
             Self::PostSeal(signed) | Self::Activate { seal: signed, .. } | Self::ProveSize(signed) => {
                 signed.checkpoint.bucket
             }
+            Self::ReportActivation { target, .. } => target.bucket,
             Self::Confirm { bucket, .. } | Self::Decline { bucket, .. } | Self::ReportUsage { bucket, .. } => *bucket,
         }
     }

@@ -83,6 +83,7 @@ pub(crate) enum TableId {
     PastEpochs = 41,
     Custody = 42,
     Memberships = 43,
+    ReportedActivations = 44,
     IncarnationDeclarations = 140,
     BucketClaims = 141,
     Deadlines = 20,

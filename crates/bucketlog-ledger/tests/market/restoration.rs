@@ -1,7 +1,7 @@
 //! Activations that providers return after an accepted loss.
 
-use bucketlog_ledger::state::{Command, MigrationCommand};
-use bucketlog_proof::{BucketRecord, MigrationStep};
+use bucketlog_ledger::state::{Command, MembershipCommand, MigrationCommand};
+use bucketlog_proof::{BucketRecord, Membership, MigrationStep};
 
 use crate::harness::*;
 use crate::migration::{create_seal, label_checkpoint};
@@ -72,5 +72,47 @@ fn closure_is_restored_only_by_a_primary_of_a_bucket_that_preceded_it() {
             .apply_command(&Command::Migration(MigrationCommand::RestoreClosure { sender, bucket, time_ms }))
             .unwrap();
         assert_eq!((harness.get_agreement(0).is_closed, harness.get_custody(2).is_empty()), (is_closed, is_closed));
+    }
+}
+
+/// Has provider `sender_index` report that bucket 0 has moved to the providers at `indexes`. Returns the active epoch.
+fn report_activation(harness: &mut Harness, sender_index: u8, indexes: [u8; 3], time_ms: u64) -> u32 {
+    let (_, command) = build_restoration(&harness.get_entry(0).record, indexes);
+    let Command::Migration(MigrationCommand::Restore { target, seal, first_checkpoint }) = command else { panic!() };
+    let step = MigrationStep::ReportActivation { target, seal, first_checkpoint, time_ms };
+    harness.report_step(get_provider(sender_index), step);
+    harness.get_entry(0).record.epoch
+}
+
+fn accept_loss(harness: &mut Harness) {
+    let membership = Membership { nodes: Vec::new(), changes: Default::default() };
+    let command = MembershipCommand::AcceptLoss { membership, retired_keys: Vec::new(), is_adopted: false };
+    harness.apply_command(&Command::Membership(command)).unwrap();
+}
+
+#[test]
+fn activation_without_a_proof_is_restored_on_equal_reports_of_two_former_primaries() {
+    let mut harness = Harness::with_bucket();
+    accept_loss(&mut harness);
+    let time_ms = harness.time_ms;
+    let reports = [(0, [3, 4, 5]), (0, [3, 4, 5]), (3, [3, 4, 5]), (1, [3, 4, 1]), (2, [3, 4, 5])];
+    let epochs = reports.map(|(sender_index, indexes)| report_activation(&mut harness, sender_index, indexes, time_ms));
+    assert_eq!(epochs, [0, 0, 0, 0, 1]);
+    assert_eq!(harness.get_entry(0).record.primaries, get_primaries([3, 4, 5]));
+}
+
+#[test]
+fn reports_restore_no_activation_without_a_loss_or_from_before_the_bucket_or_with_a_repeated_primary() {
+    for (has_loss, is_earlier, indexes) in
+        [(false, false, [3, 4, 5]), (true, true, [3, 4, 5]), (true, false, [3, 3, 5])]
+    {
+        let mut harness = Harness::with_bucket();
+        if has_loss {
+            accept_loss(&mut harness);
+        }
+        let time_ms = if is_earlier { 0 } else { harness.time_ms };
+        for sender_index in 0..3 {
+            assert_eq!(report_activation(&mut harness, sender_index, indexes, time_ms), 0);
+        }
     }
 }

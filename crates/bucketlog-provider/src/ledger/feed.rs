@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::LEDGER_TIMEOUT;
+use super::activations::track_activations;
 use super::disputes::{restore_disputes, track_disputes};
 use super::feed_confirmation::FeedConfirmation;
 use super::lookups::track_lookups;
@@ -209,6 +210,7 @@ async fn apply_records(session: &Arc<Session>, mut records: &[FeedRecord]) -> Re
                     }
                 }
                 track_disputes(session, applied)?;
+                track_activations(session, applied);
                 track_lookups(session, applied);
                 peer::track_partners(session, applied);
                 sequence = metadata::save_feed_cursor(&session.store, next_index, &providers)?;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+mod activations;
 mod anchors;
 mod batching;
 mod claims;

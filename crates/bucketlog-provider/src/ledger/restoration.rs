@@ -17,6 +17,7 @@ use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::LedgerError;
 use tokio::time::{sleep, timeout};
 
+use super::activations::report_activations;
 use super::lookups::{STEP_INTERVAL, get_directory, list_stored_buckets, load_file, prepare_directory};
 use super::revocations::restore_revocations;
 use super::submit_operation;
@@ -25,7 +26,7 @@ use crate::error::SessionError;
 use crate::session::Session;
 
 /// The most consecutive activations of one bucket that a provider can restore.
-const MAX_ACTIVATION_COUNT: usize = 4;
+pub(super) const MAX_ACTIVATION_COUNT: usize = 4;
 /// It is short enough for a running provider to confirm within the ledger's restoration period of 15 s.
 const LOSS_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(600));
@@ -145,7 +146,8 @@ pub(super) async fn restore_epochs(session: Arc<Session>) -> Result<(), SessionE
     loop {
         wait_for_loss(&session).await;
         let mut backoff = RETRY_BACKOFF;
-        while let Err(error) = restore_buckets(&session).await {
+        // The reports precede the confirmation, so two former primaries never confirm for a bucket that has left them.
+        while let Err(error) = report_activations(&session).await.and(restore_buckets(&session).await) {
             tracing::warn!(%error, "cannot restore every record that the ledger has lost; retrying");
             timeout(backoff.take_delay(), wait_for_loss(&session)).await.ok();
         }

@@ -9,6 +9,7 @@ mod causes;
 mod closure;
 mod command;
 mod custody;
+mod lost_activations;
 mod missed;
 mod reduction;
 mod repair;

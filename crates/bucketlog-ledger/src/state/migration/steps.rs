@@ -17,6 +17,9 @@ impl<S: Store> Ledger<S> {
         sender: &ProviderId,
         step: &MigrationStep,
     ) -> Result<(), StoreError> {
+        if let MigrationStep::ReportActivation { target, seal, first_checkpoint, time_ms } = step {
+            return self.record_lost_activation(sender, target, [seal, first_checkpoint], *time_ms);
+        }
         self.update_migration(&step.bucket(), |ledger, migration| {
             match step {
                 MigrationStep::Activate { seal, first_checkpoint }
@@ -63,7 +66,10 @@ impl<S: Store> Ledger<S> {
                         ledger.record_final_usage(sender, bucket, signed.checkpoint.byte_count)?;
                     }
                 }
-                MigrationStep::Confirm { .. } | MigrationStep::Decline { .. } | MigrationStep::ProveSize(_) => {}
+                MigrationStep::Confirm { .. }
+                | MigrationStep::Decline { .. }
+                | MigrationStep::ProveSize(_)
+                | MigrationStep::ReportActivation { .. } => {}
             }
             Ok(())
         })
@@ -195,6 +201,6 @@ fn is_checkpoint_of(record: &BucketRecord, signed: &SignedCheckpoint) -> bool {
     signed.checkpoint.epoch == record.epoch && is_signed_by(record, signed)
 }
 
-fn is_signed_by(record: &BucketRecord, signed: &SignedCheckpoint) -> bool {
+pub(super) fn is_signed_by(record: &BucketRecord, signed: &SignedCheckpoint) -> bool {
     record.primaries.check_majority(signed.signatures.each_ref().map(|signature| &signature.signer)).is_ok()
 }

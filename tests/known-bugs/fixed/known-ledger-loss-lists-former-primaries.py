@@ -1,6 +1,6 @@
 """After an accepted ledger loss, a new device must read every saved write, or fail.
 
-The ledger loses a migration, and no provider has its proof: `lookups/` is deleted, as docs/storage.md allows. CONTROL=1
+The ledger loses a migration, and no provider has its proof: `lookups/` is deleted, as the store's README allows. CONTROL=1
 keeps it.
 """
 
