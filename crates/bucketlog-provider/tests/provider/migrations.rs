@@ -78,6 +78,10 @@ async fn activation_does_not_end_the_recovery_period_before_the_copy() {
     let mut cluster = Cluster::start().await;
     let bucket = Bucket::create(&cluster).await;
     bucket.append_blob(&cluster.connect_provider(0), "entry").await;
+    // The hook needs a report with a checkpoint, which a follower gets later than the client.
+    for index in [1, 2] {
+        cluster.wait_for_metric(index, "entries", 1).await;
+    }
     cluster.stop_provider(0);
     std::fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
     cluster.waive_disk_consent(0);
