@@ -2,7 +2,7 @@
 //!
 //! The files are a cache: a lookup is verified when it is loaded, and a missing directory is filled again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::restoration::{fetch_activations, list_outdated_closures, restore_epochs, store_closure};
+use super::restoration::{fetch_activations, list_outdated_closures, restore_epochs, store_closure, track_epoch};
 use super::revocations::{PendingRevocations, store_revocations, track_revocation};
 use crate::blocking::run_blocking;
 use crate::error::SessionError;
@@ -39,6 +39,8 @@ pub(crate) struct StoredLookups {
     has_new_address: AtomicBool,
     wakeup: Notify,
     pub(super) ledger_loss: Notify,
+    /// The buckets with a stored lookup whose creation the ledger has lost. A repeated sign-up creates them again.
+    pub(super) lost_buckets: Mutex<BTreeSet<BucketId>>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -71,7 +73,14 @@ fn get_lookup_path(session: &Session, bucket: &BucketId) -> PathBuf {
 pub(super) fn track_lookups(session: &Session, records: &[FeedRecord]) {
     for item in records {
         let (bucket, closure_index) = match &item.record {
-            Record::Migration(MigrationRecord::Activated { target, .. }) => (target.bucket, None),
+            Record::Bucket(record) => {
+                track_epoch(session, &record.bucket);
+                continue;
+            }
+            Record::Migration(MigrationRecord::Activated { target, .. }) => {
+                track_epoch(session, &target.bucket);
+                (target.bucket, None)
+            }
             Record::Migration(MigrationRecord::Closed { bucket }) => (*bucket, Some(item.index)),
             Record::Revocation(record) => {
                 track_revocation(session, record.bucket, item.index);

@@ -42,6 +42,13 @@ pub(super) fn report_ledger_loss(session: &Session) {
     session.lookups.ledger_loss.notify_one();
 }
 
+/// Repeats the restoration if the ledger lacked `bucket` in the last one. Call it for each epoch in the feed.
+pub(super) fn track_epoch(session: &Session, bucket: &BucketId) {
+    if session.lookups.lost_buckets.lock().contains(bucket) {
+        session.lookups.ledger_loss.notify_one();
+    }
+}
+
 /// Returns the proofs of the activations that led to the record of `bucket` at `record_index`, the earliest first.
 pub(super) async fn fetch_activations(
     session: &Session,
@@ -151,7 +158,9 @@ pub(super) async fn restore_epochs(session: Arc<Session>) -> Result<(), SessionE
             tracing::warn!(%error, "cannot restore every record that the ledger has lost; retrying");
             timeout(backoff.take_delay(), wait_for_loss(&session)).await.ok();
         }
-        std::fs::remove_file(get_marker_path(&session)).ok();
+        if session.lookups.lost_buckets.lock().is_empty() {
+            std::fs::remove_file(get_marker_path(&session)).ok();
+        }
     }
 }
 
@@ -202,8 +211,14 @@ async fn restore_bucket(session: &Arc<Session>, bucket: BucketId) -> io::Result<
     let task_session = session.clone();
     let Some((epoch, file)) = run_blocking(move || load_file(&task_session, &bucket)).await else { return Ok(()) };
     let mut activations = file.activations.into_iter();
-    let ledger = &session.node.ledger;
-    while ledger.get_bucket(bucket).await.map_err(io::Error::other)?.is_some_and(|entry| entry.record.epoch < epoch) {
+    let (ledger, lost_buckets) = (&session.node.ledger, &session.lookups.lost_buckets);
+    // In this order, no creation falls between the query and the insertion.
+    lost_buckets.lock().insert(bucket);
+    while let Some(entry) = ledger.get_bucket(bucket).await.map_err(io::Error::other)? {
+        lost_buckets.lock().remove(&bucket);
+        if entry.record.epoch >= epoch {
+            break;
+        }
         let Some(proof) = activations.next() else {
             return Err(io::Error::other(format!("the ledger does not accept epoch {epoch} of bucket {bucket}")));
         };
