@@ -1,19 +1,15 @@
-# A failed stream fills the quota, and the API cannot free it
+# A failed stream filled the quota, and the API could not free it
 
-Status: open. Rank 4. Found by an independent model-run test.
+Status: fixed. Rank 4. An independent model-run test found it.
 
-**Class** lasting refusal of writes.
+**Symptom.** `create_file` without `expected_bytes` gets more than the free quota, and fails. The vault then had no file and no room, so notes were no longer saved. Only `bucketlog gc --unfinished` freed the packs.
 
-**Trigger** Plain use. `create_file` without `expected_bytes` gets more than the free quota of 20 MiB, and fails with `LimitExceeded`.
+**Cause.** `write_dated_stream` left its packs on every error.
 
-**Got** The vault has no file and about 8 kB free, so notes are no longer saved. `delete_tree` of the path gives `NotFound`. Deleting other files frees only the unindexed packs, and leaves 14. Only `bucketlog gc --unfinished` frees those, and a user of an app has no command line.
+**Fix.** After a refusal, a failed condition or an error of its source, a stream deletes the packs that it has uploaded. It keeps those that another running stream of its handle reuses. A dropped `FileWriter` ends its
+stream with an error, and no longer aborts it.
 
-**Expected** A failed or dropped writer frees its packs, or the API has a method for that. A stream cannot resume, so they are of little use.
+**Cost.** The failing call loads the history and downloads the unindexed packs since its start. A repeat after an incomplete WebDAV `PUT` uploads everything again. A dropped writer finishes the packs that are in flight.
+The packs stay after an outage, so that a repeat reuses them, and after a kill or with a key that may not delete.
 
-**Cause** `write_dated_stream` (bucketlog-files/src/streams.rs) leaves its packs on every error. `Session` exposes no `collect_garbage`.
-
-**Same mistake** By reading: every aborted npm `writeFile`, and an incomplete WebDAV `PUT`, which "changes nothing".
-
-**Repeats** 3 of 3. The control passes.
-
-**Test** `tests/known-bugs/4-bindings/failed-stream-keeps-bucket-full.py`, an expected failure.
+**Tests.** `collection::failed_stream_deletes_its_packs` failed without the fix. `failed_stream_keeps_the_packs_that_its_repeat_reuses` covers the exception.

@@ -1,19 +1,13 @@
-# `put` ignores `chmod` of a shared folder's directory, and `get` does not restore its time
+# `put` ignored `chmod` of a shared folder's directory, and `get` did not restore its time
 
-Status: open. Rank 4. Found by an independent model-run test.
+Status: fixed. Rank 4. An independent model-run test found it.
 
-**Class** lost attributes.
+**Symptom.** The owner changes a shared folder's local directory from mode 755 to 700, and runs `put` of its parent. `get` restored it with mode 755 and the time of the restore, and changed its parent's time. `sync` did not transfer the mode either.
 
-**Trigger** Plain use. The owner changes a shared folder's local directory from mode 755 to 700, runs `put` of its parent, and restores that with `get`.
+**Cause.** The vault's pass skips the attached path, and the folder's pass has no node for its root.
 
-**Got** `put` says "up to date" and exits 0. The restored directory has mode 755, so other local users can read it, and the time of the restore. `sync` does not transfer the mode either.
+**Fix.** The folder's pass ends by merging the local directory's attributes with those of the directory in the user's vault, by the rules of other directories (`tree/folder_root.rs`). Each user has its own.
 
-**Expected** Mode 700 and the stored time, as without `share`.
+**Cost.** A `put` that changes the directory's time or mode appends one record to the vault. The state's format has one more update, which release 0.4 cannot read. Devices whose modes differ at the upgrade get the permissions that all of them have.
 
-**Cause** The vault's pass skips the attached path, and the folder's pass leaves out its root (`list_rows` in bucketlog-sync/src/tree/plan.rs). `Catalog::apply_record` would accept `SetAttributes` for the path, but no pass sends it. `Namespace::run_transfer` passes only the mode to `create_root`.
-
-**Same mistake** None found.
-
-**Repeats** 3 of 3. The control passes.
-
-**Test** `tests/known-bugs/4-sharing/folder-mode-and-time-are-not-transferred.py`, an expected failure.
+**Tests.** `turns::folder_cases::put_and_get_transfer_the_attributes_of_a_folders_directory` and `sync_transfers_the_mode_of_a_folders_directory`. Both failed without the fix.

@@ -23,6 +23,6 @@ because an unknown version may then have been current.
 that are newer than the archive would then count as removed.
 
 **Cost.** By reading, a device that has also missed an earlier rollback can move a file that only it has to `.bucketlog-kept`, instead of uploading it.
-A loss that release 0.3 has already accepted [cannot be repaired](accepted-history-loss-undoes-rm.md).
+A loss that release 0.3 has already accepted [makes `sync` ask](accepted-history-loss-undoes-rm.md).
 
 **Test.** `losses::outdated_device_does_not_upload_a_deleted_file_whose_history_is_lost`, with 0, 1 and 2 collections. It failed without the row.

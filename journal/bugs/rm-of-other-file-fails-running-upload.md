@@ -1,21 +1,17 @@
-# `rm` of an unrelated file makes a running streamed upload fail
+# `rm` of an unrelated file made a running streamed upload fail
 
-Status: open. Rank 3. Found by an independent model-run test.
+Status: fixed. Rank 3. Promise: F20. An independent model-run test found it.
 
-**Class** failed operation.
+**Symptom.** During a WebDAV `PUT` of 8 MiB, another device stores a small file and removes it with `rm`. The whole body was uploaded, and the answer was 503.
 
-**Trigger** Plain use. During a WebDAV `PUT` of 8 MiB, another device stores a small file and removes it with `rm`. The two share no contents.
+**Cause.** A collection deleted every unindexed pack before a discarded version, because it may hold that version's contents. A running upload always has some, and a stream cannot upload them again.
 
-**Got** The whole body is uploaded, and the answer is 503, "another device freed space concurrently in each of 5 attempts". There was one attempt. A stream must restart from its beginning.
+**Fix.** A stream's pack has exactly one chunk, and says so by the checksum flag of its zstd frame. The collection, which downloads each unindexed pack anyway, hashes such a chunk. It deletes the pack if a version has had
+that chunk, and otherwise indexes it, which makes it part of an unfinished upload.
 
-**Expected** "Both are safe while other devices work. They keep the packs of unfinished uploads" (docs/files.md).
+**Rejected.** Keeping each chunk in memory until its pack is indexed needs up to 64 MiB, and still fails if the index is saved between the collection's scan and its closure. Skipping the pack without indexing it would hide it from later
+collections. A full length does not show a single chunk, because 255 files of 4 KiB have it too.
 
-**Cause** `select_unindexed_range` (bucketlog-files/src/garbage.rs) deletes every unindexed pack before a discarded version. A running upload always has some: `upload_pack_stream` (packs.rs) appends an index only when another pack ends, so they stay unindexed while the source is idle. `write_dated_stream` cannot upload them again.
+**Cost.** 4 bytes and a checksum per pack of a stream. `rm` decrypts those packs, and keeps those of an unrelated interrupted stream until `gc --unfinished`. A collection of release 0.4 still deletes them.
 
-**Same mistake** Seen with `create_file` and `delete_tree`. By reading: `put -`, the npm `writeFile`, and `gc --keep` while any note is autosaved.
-
-**Repeats** 3 of 3. The control passes.
-
-**Options, from reading** Indexing on a timer would protect only an idle source, because an active one always has unindexed packs. A complete fix keeps each chunk in memory until its pack is indexed, and uploads the closed ones again. That adds up to 64 MiB and the transfer window, which would exceed the browser's target of 100 MB unless streams index more often. Neither was built.
-
-**Test** `tests/known-bugs/3-files/rm-of-other-file-fails-running-upload.py`, an expected failure.
+**Tests.** `collection::deletion_of_another_file_keeps_the_packs_of_a_running_stream` failed without the fix. `deletion_also_deletes_the_packs_of_an_interrupted_stream_of_the_file` is its control.

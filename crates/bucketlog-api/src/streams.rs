@@ -1,7 +1,7 @@
 //! Files and archives of any length, in bounded memory.
 
 use bucketlog_files::FileError;
-use bucketlog_runtime::{AbortOnDropHandle, spawn, unwrap_task};
+use bucketlog_runtime::{spawn, unwrap_task};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -74,7 +74,8 @@ impl Session {
             let _guard = guard;
             Ok(convert_report(namespace.write_dated_stream(&path, pieces, expected_bytes, base, None).await?))
         };
-        Ok(FileWriter { sender, result: unwrap_task(AbortOnDropHandle::new(spawn(upload))).boxed().shared() })
+        // The task outlasts a dropped writer, so that it deletes its packs.
+        Ok(FileWriter { sender, result: unwrap_task(spawn(upload)).boxed().shared() })
     }
 
     /// Returns an archive of the vault and the user's own shared folders, as ciphertext with its proofs, for `bucketlog verify`

@@ -55,6 +55,12 @@ impl Bucket {
         may_start_with_import(self).await
     }
 
+    /// Returns the size of the archive that an import has copied into the bucket, which is not empty, if its first entry shows one.
+    #[doc(hidden)]
+    pub async fn fetch_archive_size(&self) -> Result<Option<u64>, Error> {
+        Ok(get_remaining_count(self.read_header_or_zeros(0).await?.write_id).map(|count| count + 1))
+    }
+
     /// Returns true if the log shows an import that a device can have selected, and false if it cannot be read.
     pub async fn holds_complete_import(&self, state: &ReplacementState) -> bool {
         let inspect_log = async {

@@ -1,8 +1,9 @@
 //! Removes files and frees the providers' space.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 
 use bucketlog_client::ErrorKind;
 use bucketlog_proof::Digest;
@@ -10,16 +11,18 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
 use super::catalog::{Attachment, AttachmentChange, Catalog, ChunkLocation, PackUsage};
-use super::envelope::{BodyKind, PACK_BYTES};
+use super::envelope::{BodyKind, PACK_BYTES, decompress_bytes, is_stream_chunk};
 use super::error::{FileError, MAX_ATTEMPTS, Result, retry_after_collection};
-use super::packs::{MAX_PACK_CHUNKS, Pack, PackBuilder, fetch_free_bytes, group_chunks};
+use super::packs::{ClaimedChunks, MAX_PACK_CHUNKS, Pack, PackBuilder, fetch_free_bytes, group_chunks, hash_chunk};
 use super::record::Operation;
 use super::source::collect_ranges;
 use super::vault::Shared;
-use super::{ContentId, Vault, VaultPath, Version};
+use super::{ContentId, StoredEntry, Vault, VaultPath, Version};
 
 /// The most ranges that one record closes. Such a record is small enough for a bucket that has reached its quota.
 const MAX_CLOSED_RANGES_PER_RECORD: usize = 1024;
+/// A record with this many indexes of one chunk is as small.
+const MAX_INDEXED_PACKS_PER_RECORD: usize = 256;
 /// The name of a conflict copy is shortened to at least this length, and may then be that of several files.
 const MIN_SHORTENED_NAME_BYTES: usize = 252;
 /// The most packs that a rewrite stores before it deletes the replaced ones. Full disks keep little room for the copies.
@@ -49,6 +52,14 @@ pub struct GarbageReport {
     pub unfinished_pack_count: usize,
     /// True if deleted contents or names stay, because the quota leaves no room to rewrite them.
     pub lacks_quota: bool,
+}
+
+/// The result of [`Vault::select_data_entries`].
+#[derive(Default)]
+struct DataEntries {
+    sequences: RangeSet<u64>,
+    /// The hash and length of the chunk of each stream's pack among them. It is empty if they include parts.
+    stream_chunks: BTreeMap<u64, (Digest, u32)>,
 }
 
 /// A removal that [`Vault::prepare_removal`] has checked.
@@ -127,7 +138,11 @@ impl Vault {
         }
         let mut report = GarbageReport::default();
         let range = self.select_unindexed_range(options);
-        let unindexed = self.find_unindexed_entries(range.clone(), options.includes_unfinished).await?;
+        let DataEntries { sequences: mut unindexed, stream_chunks } =
+            self.find_unindexed_entries(range.clone(), options.includes_unfinished).await?;
+        if !options.includes_unfinished {
+            self.index_stream_packs(stream_chunks).await?.into_iter().for_each(|range| unindexed.remove(range));
+        }
         // Deleting comes first, because the other steps need free quota. In a full bucket, the first compaction frees
         // the room to rewrite packs.
         report.deleted_pack_count += self.delete_unused_entries(options, unindexed).await?;
@@ -247,7 +262,56 @@ impl Vault {
     pub(super) async fn has_unfinished_packs(&self) -> Result<bool> {
         let log_size = self.0.state.read().log_size;
         Ok(!self.list_packs(|pack| !pack.uncommitted_chunks.is_empty()).is_empty()
-            || !self.find_unindexed_entries(0..log_size, true).await?.is_empty())
+            || !self.find_unindexed_entries(0..log_size, true).await?.sequences.is_empty())
+    }
+
+    /// Indexes those of the unindexed `packs` of streams whose chunks no version has had, and returns them. Their streams
+    /// may be running, and cannot upload them again. It needs the history.
+    async fn index_stream_packs(&self, mut packs: BTreeMap<u64, (Digest, u32)>) -> Result<RangeSet<u64>> {
+        {
+            let chunks = &self.0.state.read().catalog.chunks;
+            packs.retain(|sequence, (hash, _)| chunks.is_known_entry(*sequence) || !chunks.is_referenced(hash));
+        }
+        let to_operation = |(&sequence, chunk): (&u64, &_)| Operation::IndexPack { sequence, chunks: vec![*chunk] };
+        for operations in Vec::from_iter(packs.iter().map(to_operation)).chunks(MAX_INDEXED_PACKS_PER_RECORD) {
+            self.append_freeing_record(operations.to_vec()).await?;
+        }
+        Ok(collect_ranges(packs.into_keys()))
+    }
+
+    /// Deletes the packs from `start` on that hold the `claimed` chunks of a failed stream, unless a version or another stream
+    /// of this handle uses them.
+    pub(super) async fn delete_stream_packs(&self, claimed: ClaimedChunks, start: u64) -> Result<()> {
+        let _guard = self.0.collection_lock.lock().await;
+        let _token = self.0.deletion_token.clone();
+        self.check_deletion_grant().await?;
+        let log_size = self.refresh_history().await?;
+        self.check_lost_entries()?;
+        let mut packs = self.find_unindexed_entries(start..log_size.max(start), false).await?.stream_chunks;
+        let sequences = {
+            let chunks = &mut self.0.state.write().catalog.chunks;
+            for PackUsage { sequence, uncommitted_chunks, .. } in chunks.list_uncommitted_packs() {
+                if let [(hash, location)] = uncommitted_chunks[..] {
+                    packs.insert(sequence, (hash, location.length));
+                }
+            }
+            let mut others = Vec::from_iter(self.0.running_streams.lock().iter().filter_map(Weak::upgrade));
+            others.retain(|other| !Arc::ptr_eq(other, &claimed.0));
+            packs.retain(|sequence, (hash, _)| {
+                *sequence >= start
+                    && claimed.0.lock().contains(hash)
+                    && !others.iter().any(|other| other.lock().contains(hash))
+            });
+            // No later stream reuses them.
+            chunks.unreadable_packs.extend(packs.keys());
+            collect_ranges(packs.into_keys())
+        };
+        if !sequences.is_empty() {
+            self.delete_unused_entries(&GarbageOptions::default(), sequences.clone()).await?;
+            self.0.state.write().catalog.chunks.unreadable_packs.retain(|pack| !sequences.contains(pack));
+            self.restore_reserve().await?;
+        }
+        Ok(())
     }
 
     /// Returns the operations that discard the old versions of `path`, and their contents in its removed conflict copies.
@@ -306,7 +370,7 @@ impl Vault {
         if !head.has_initial_policy() {
             // A writer can call any entry a pack or a page.
             let doubtful = deletable.iter().flat_map(|range| authenticated.gaps(range)).collect();
-            deletable = &(&deletable & &authenticated) | &self.select_data_entries(doubtful, true).await?;
+            deletable = &(&deletable & &authenticated) | &self.select_data_entries(doubtful, true).await?.sequences;
         }
         let pack_count = self.list_packs(|pack| deletable.contains(&pack.sequence)).len();
         if !deletable.is_empty() {
@@ -376,7 +440,7 @@ impl Vault {
     }
 
     /// Finds the packs and pages in `range` that no record lists yet. It reads every entry that no record explains.
-    async fn find_unindexed_entries(&self, range: Range<u64>, includes_parts: bool) -> Result<RangeSet<u64>> {
+    async fn find_unindexed_entries(&self, range: Range<u64>, includes_parts: bool) -> Result<DataEntries> {
         let unknown = {
             let state = self.0.state.read();
             let is_unknown = |item: &u64| {
@@ -391,16 +455,23 @@ impl Vault {
     }
 
     /// Reads `sequences`, and returns the packs and pages among them, and with `includes_parts` the parts.
-    async fn select_data_entries(&self, sequences: RangeSet<u64>, includes_parts: bool) -> Result<RangeSet<u64>> {
-        let mut selected = RangeSet::new();
+    async fn select_data_entries(&self, sequences: RangeSet<u64>, includes_parts: bool) -> Result<DataEntries> {
+        let mut selected = DataEntries::default();
         let mut entries = stream::iter(sequences)
             .flat_map_unordered(READ_CONCURRENCY, |range| self.0.log.read_entries(range))
             .boxed();
         while let Some(entry) = entries.try_next().await? {
             let range = entry.sequence..entry.sequence + 1;
             match self.0.initial_keyring.open_header(&entry.blob).map(|header| header.body_kind) {
-                Some(BodyKind::Pack | BodyKind::Page) => selected.insert(range),
-                Some(BodyKind::Part) if includes_parts => selected.insert(range),
+                Some(BodyKind::Pack) => {
+                    selected.sequences.insert(range.clone());
+                    if !includes_parts {
+                        let chunk = self.run_blocking(move |shared| shared.decode_stream_chunk(&entry)).await;
+                        selected.stream_chunks.extend(chunk.map(|chunk| (range.start, chunk)));
+                    }
+                }
+                Some(BodyKind::Page) => selected.sequences.insert(range),
+                Some(BodyKind::Part) if includes_parts => selected.sequences.insert(range),
                 None if entry.blob.is_empty() => self.0.state.write().catalog.chunks.mark_deleted(range),
                 _ => {}
             }
@@ -410,6 +481,14 @@ impl Vault {
 }
 
 impl Shared {
+    /// Returns the hash and length of the chunk in the pack `entry`, if a stream has written that.
+    fn decode_stream_chunk(&self, StoredEntry { sequence, blob, .. }: &StoredEntry) -> Option<(Digest, u32)> {
+        let keyring = self.state.read().keyring.clone();
+        let (_, frame) = keyring.decrypt_entry(*sequence, blob).ok().filter(|(_, frame)| is_stream_chunk(frame))?;
+        let chunk = decompress_bytes(*sequence, &frame, PACK_BYTES).ok()?;
+        Some((hash_chunk(&chunk), chunk.len() as u32))
+    }
+
     /// Returns true if the tree `root` has a version, under whichever path. It needs the history.
     fn has_versions(&self, root: &VaultPath) -> bool {
         let (share_changes, catalog) = (self.get_share_changes(), &self.state.read().catalog);

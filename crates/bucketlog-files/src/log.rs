@@ -112,6 +112,11 @@ pub trait EntryLog: Send + Sync + 'static {
         future::ok(None).boxed()
     }
 
+    /// Returns the size of the archive whose import has started the log, which is not empty, if that is known.
+    fn fetch_archive_size(&self) -> BoxFuture<'_, Result<Option<u64>, Error>> {
+        future::ok(None).boxed()
+    }
+
     /// Returns once the entry `sequence` exists.
     fn wait_for_entry(&self, sequence: u64) -> BoxFuture<'_, Result<(), Error>>;
 
@@ -158,6 +163,10 @@ pub trait EntryLog: Send + Sync + 'static {
 }
 
 impl EntryLog for Bucket {
+    fn fetch_archive_size(&self) -> BoxFuture<'_, Result<Option<u64>, Error>> {
+        Bucket::fetch_archive_size(self).boxed()
+    }
+
     fn fetch_blob_length(&self, sequence: u64) -> BoxFuture<'_, Result<Option<usize>, Error>> {
         self.read_header_or_zeros(sequence)
             .map_ok(|header| (header.kind == EntryKind::Blob).then_some(header.blob_length as usize))

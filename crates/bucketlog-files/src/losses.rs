@@ -2,15 +2,17 @@
 
 use std::sync::atomic::Ordering;
 
+use bucketlog_proof::{Deletion, EntryKind};
+use futures::future;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
-use super::Vault;
 use super::catalog::Catalog;
 use super::envelope::{BodyKind, SnapshotPointer};
 use super::error::{FileError, Result};
 use super::replica::{Replica, decode_page};
 use super::source::{EntrySource, READ_CONCURRENCY, collect_ranges};
+use super::{StoredEntry, Vault};
 use crate::cache::ImportedPacks;
 
 /// The most entries that one step of a search for pages reads. Steps start at 1 entry and double.
@@ -37,6 +39,28 @@ impl Vault {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns the size of the imported archive if a collection may have accepted a loss of metadata in it, and otherwise 0.
+    /// The log then no longer shows whether a missing version below that size was removed or lost. It needs the history.
+    #[doc(hidden)]
+    pub async fn fetch_accepted_loss_size(&self) -> Result<u64> {
+        if !self.list_unreadable_entries().is_empty() {
+            return Ok(0);
+        } else if let Some(size) = self.0.accepted_loss_size.get() {
+            return Ok(*size);
+        }
+        let size = self.0.log.fetch_archive_size().await?.unwrap_or(0);
+        let packs = collect_ranges(self.0.state.read().catalog.chunks.list_packs(&(0..size)));
+        let ranges = Vec::from_iter(packs.gaps(&(0..size)));
+        // A collapsed entry has no blob, and may have been the marker of a loss.
+        let may_mark_loss = |StoredEntry { sequence, kind, blob, .. }| {
+            let is_marker = || Deletion::from_blob(&blob).is_ok_and(|deletion| deletion.contains(sequence));
+            future::ready(kind == EntryKind::Delete && (blob.is_empty() || is_marker()))
+        };
+        let entries = stream::iter(ranges).flat_map_unordered(READ_CONCURRENCY, |range| self.0.log.read_entries(range));
+        let has_loss = entries.boxed().try_any(may_mark_loss).await?;
+        Ok(*self.0.accepted_loss_size.get_or_init(|| if has_loss { size } else { 0 }))
     }
 
     /// Returns false if the log is known to be no import. A device asks the log only once.

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::catalog::ChunkLocation;
-use super::envelope::{PACK_BYTES, compress_bytes, decompress_bytes};
+use super::envelope::{PACK_BYTES, compress_bytes, compress_stream_chunk, decompress_bytes};
 use super::error::{FileError, Result};
 use super::log::read_entry;
 use super::record::Operation;
@@ -64,16 +64,17 @@ impl Pack {
     }
 }
 
-/// The chunks that the packs of one upload have taken.
+/// The chunks that one upload has taken into its packs, or reuses.
 #[derive(Clone, Default)]
 #[doc(hidden)]
-pub struct ClaimedChunks(Arc<Mutex<HashSet<Digest>>>);
+pub struct ClaimedChunks(pub(super) Arc<Mutex<HashSet<Digest>>>);
 
 impl ClaimedChunks {
     /// Returns the hash of `chunk`, after adding it to `pack` unless it is stored or claimed.
     pub fn add_chunk(&self, shared: &Shared, pack: &mut PackBuilder, chunk: &[u8]) -> Digest {
         let hash = hash_chunk(chunk);
-        if !shared.state.read().catalog.chunks.is_reusable(&hash) && self.0.lock().insert(hash) {
+        let is_new = self.0.lock().insert(hash);
+        if is_new && !shared.state.read().catalog.chunks.is_reusable(&hash) {
             pack.push_chunk(hash, chunk);
         }
         hash
@@ -185,11 +186,12 @@ impl Vault {
         self.upload_pack_stream(stream::iter(jobs), false).await
     }
 
-    /// Like [`Self::upload_packs`]. With `fails_at_refusal`, a refused pack is an error.
+    /// Like [`Self::upload_packs`]. With `is_stream`, each pack has one chunk that cannot be read again, and a refused pack
+    /// is an error.
     pub(super) async fn upload_pack_stream<T: Send + 'static, Job>(
         &self,
         jobs: impl Stream<Item = Job>,
-        fails_at_refusal: bool,
+        is_stream: bool,
     ) -> Result<Upload<T>>
     where
         Job: Future<Output = Result<(T, PackBuilder, usize)>> + Send + 'static,
@@ -197,7 +199,8 @@ impl Vault {
         let (policy_sender, policy) = watch::channel(self.0.state.read().policy().clone());
         let mut watch_policy = Box::pin(self.watch_policy(policy_sender));
         // A connection that runs out of packs sends the next one as a burst, which overflows the link's queue.
-        let spawn_job = |job| join_task(bucketlog_runtime::spawn(self.clone().save_pack(job, policy.clone())));
+        let spawn_job =
+            |job| join_task(bucketlog_runtime::spawn(self.clone().save_pack(job, policy.clone(), is_stream)));
         let mut results = pin!(jobs.map(spawn_job).buffered(MAX_WINDOW).peekable());
         let mut upload = Upload { outputs: Vec::new(), operations: Vec::new(), byte_count: 0, refusal: None };
         let mut index_time = Instant::now();
@@ -219,7 +222,7 @@ impl Vault {
             upload.outputs.push(output);
             let (operation, byte_count) = match saved {
                 None => continue,
-                Some(Err(error)) if error.is_refusal() && !fails_at_refusal => {
+                Some(Err(error)) if error.is_refusal() && !is_stream => {
                     upload.refusal.get_or_insert_with(|| Arc::new(error));
                     continue;
                 }
@@ -271,11 +274,13 @@ impl Vault {
         self,
         job: impl Future<Output = Result<(T, PackBuilder, usize)>>,
         policy: watch::Receiver<Policy>,
+        is_stream: bool,
     ) -> Result<(T, Option<Result<(Operation, u64)>>)> {
         let (output, PackBuilder { bytes, chunks }, covered_bytes) = job.await?;
         let mut saved = None;
         if !chunks.is_empty() {
-            let body = self.run_blocking(move |_| compress_bytes(&bytes)).await;
+            let compress_pack = if is_stream { compress_stream_chunk } else { compress_bytes };
+            let body = self.run_blocking(move |_| compress_pack(&bytes)).await;
             let byte_count = body.len() as u64;
             let append = async {
                 self.store_reserve().await?;

@@ -1,6 +1,7 @@
 //! Reads and writes one file as a stream of pieces, in bounded memory.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
@@ -70,7 +71,8 @@ impl Vault {
     /// Like [`Self::write_file`], for the concatenation of `pieces`. After an error of `pieces`, the file is unchanged.
     ///
     /// If `expected_bytes` exceeds the bucket's free space, it fails before the upload. It cannot read `pieces` again, so it
-    /// fails with [`FileError::ConcurrentCollection`] if another device's garbage collection has deleted a part.
+    /// fails with [`FileError::ConcurrentCollection`] if a collection of unfinished uploads has deleted a part. Unless the
+    /// cause is an outage, a failed call deletes what it has uploaded, if this key may delete.
     pub async fn write_stream(
         &self,
         path: &VaultPath,
@@ -121,8 +123,37 @@ impl Vault {
                 return Err(FileError::ExceedsFreeSpace { needed_bytes, free_bytes });
             }
         }
-        let (claimed, mut size) = (ClaimedChunks::default(), 0);
-        let jobs = stream::iter([Ok(first_chunk)]).chain(chunks).map(|chunk| {
+        let (claimed, start) = (ClaimedChunks::default(), self.0.state.read().log_size);
+        {
+            let mut streams = self.0.running_streams.lock();
+            streams.retain(|stream| stream.strong_count() > 0);
+            streams.push(Arc::downgrade(&claimed.0));
+        }
+        let chunks = stream::iter([Ok(first_chunk)]).chain(chunks);
+        let result = self.write_chunks(path, chunks, &claimed, base, modified, is_conditional).await;
+        let is_final = match &result {
+            // After an outage the record may still be saved, and a repeat reuses the packs.
+            Err(error @ FileError::Client(_)) => error.is_refusal(),
+            result => !matches!(result, Ok(Some(_))),
+        };
+        if is_final && let Err(error) = Box::pin(self.delete_stream_packs(claimed, start)).await {
+            tracing::debug!(%error, "cannot delete the packs of a failed stream");
+        }
+        result
+    }
+
+    /// Uploads and commits the `chunks` of [`Self::write_pieces`].
+    async fn write_chunks(
+        &self,
+        path: &VaultPath,
+        chunks: impl Stream<Item = Result<Bytes>> + Send,
+        claimed: &ClaimedChunks,
+        base: Option<FileVersion>,
+        modified: Option<Timestamp>,
+        is_conditional: bool,
+    ) -> Result<Option<WriteReport>> {
+        let mut size = 0;
+        let jobs = chunks.map(|chunk| {
             size += chunk.as_ref().map_or(0, Bytes::len) as u64;
             let (vault, claimed) = (self.clone(), claimed.clone());
             async move { vault.build_pack(claimed, chunk?).await }

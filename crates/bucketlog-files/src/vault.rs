@@ -1,12 +1,12 @@
 //! The handle of a vault, and the state that its clones share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bucketlog_proof::random::generate_u64;
-use bucketlog_proof::{BucketId, SigningKey, decode, encode};
+use bucketlog_proof::{BucketId, Digest, SigningKey, decode, encode};
 use bucketlog_runtime::time::{Instant, sleep_until};
 use bucketlog_state::{Durability, StateError, StateStore};
 use bytes::Bytes;
@@ -111,6 +111,10 @@ pub struct Shared {
     pub(crate) reserve_lock: SharedRequest,
     pub(crate) snapshot_lock: tokio::sync::Mutex<()>,
     pub(crate) collection_lock: tokio::sync::Mutex<()>,
+    /// The chunks that each running stream has uploaded or reuses.
+    pub(crate) running_streams: Mutex<Vec<Weak<Mutex<HashSet<Digest>>>>>,
+    /// The result of [`Vault::fetch_accepted_loss_size`].
+    pub(crate) accepted_loss_size: OnceLock<u64>,
     /// Each running deletion holds a clone.
     pub(crate) deletion_token: Arc<()>,
 }
@@ -182,6 +186,8 @@ impl Vault {
             reserve_lock: SharedRequest::default(),
             snapshot_lock: tokio::sync::Mutex::default(),
             collection_lock: tokio::sync::Mutex::default(),
+            running_streams: Mutex::default(),
+            accepted_loss_size: OnceLock::new(),
             deletion_token: Arc::default(),
         }));
         // The next refresh repairs a damaged cache. Until then, the reads that depend on it fail.

@@ -197,6 +197,22 @@ pub fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
     COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(bytes)).expect("compression into a Vec cannot fail")
 }
 
+/// Like [`compress_bytes`], for a pack of one chunk whose writer cannot read it again. Only such a frame has a checksum.
+pub fn compress_stream_chunk(bytes: &[u8]) -> Vec<u8> {
+    let compress_chunk = |compressor: &mut Compressor<'_>| {
+        compressor.include_checksum(true)?;
+        let frame = compressor.compress(bytes);
+        compressor.include_checksum(false).and(frame)
+    };
+    COMPRESSOR.with_borrow_mut(compress_chunk).expect("compression into a Vec cannot fail")
+}
+
+/// Returns true if `frame` is from [`compress_stream_chunk`].
+pub fn is_stream_chunk(frame: &[u8]) -> bool {
+    // RFC 8878, section 3.1.1.1.1: bit 2 of the byte after the magic number is the Content_Checksum_Flag.
+    frame.get(4).is_some_and(|descriptor| descriptor & 4 != 0)
+}
+
 pub fn decompress_bytes(sequence: u64, frame: &[u8], max_length: usize) -> Result<Vec<u8>> {
     let to_error = |reason| VaultError::Malformed { sequence, reason };
     let length = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten().filter(|&n| n <= max_length as u64);

@@ -161,7 +161,7 @@ impl Shared {
         let was_attached = |attachment: &&Attachment| {
             edit.base.is_none()
                 && attachment.number.is_some_and(|number| number < log_size)
-                && catalog.get_current(&attachment.path).is_some_and(|(directory, _)| directory.number < log_size)
+                && catalog.get_current(&attachment.path).is_some_and(|(directory, _)| directory.write_number < log_size)
         };
         let opened = attachments.list_shares().chain(attachments.list_former().rev()).find(is_origin);
         let location = match (opened, attachments.find_enclosing(&edit.path).filter(was_attached)) {

@@ -206,7 +206,9 @@ impl Namespace {
             return Ok(false);
         }
         // Since its last move, the vault has only the folder's empty directory.
-        if self.vault().get_item(&attachment.path).is_some_and(|directory| directory.version <= number)
+        let move_number =
+            self.vault().0.state.read().catalog.get_current(&attachment.path).map(|item| item.0.write_number);
+        if move_number.is_some_and(|move_number| move_number <= number)
             || !has_file(self.vault().list_tree(path, Some(number)).await)?
         {
             return Ok(true);

@@ -60,7 +60,9 @@ impl Namespace {
                 !self.is_share_version(attachment, Some(version.number))
                     && (version.state != VersionState::Removed || Some(version.number) != attachment.number)
             }
-            _ => true,
+            // The number of a later change of the directory's attributes would select one of the folder's versions.
+            Some(attachment) => version.write_number == version.number || Some(version.number) < attachment.number,
+            None => true,
         });
         let displaced_mount = Mount { version_offset: DISPLACED_NUMBERS.start, ..self.get_root_mount() };
         for entry in &mut history {

@@ -10,13 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_files::internal::Result;
-use bucketlog_files::{FileError, Mount, VaultPath};
+use bucketlog_files::{FileError, Mount, Timestamp, VaultPath};
 use bucketlog_runtime::time::Instant;
 use parking_lot::Mutex;
 
 use super::Namespace;
 use super::report::Report;
-use crate::local::{IgnoreRules, LocalTree, PathMapping, Selection, is_same_time};
+use crate::local::{IgnoreRules, LocalTree, PathMapping, Selection, is_same_time, set_modified};
 use crate::tree::RemovalFilter;
 use crate::{SkipReason, Skipped, Transfer, Vault};
 
@@ -207,7 +207,13 @@ where
             mount.vault.refresh().await?;
             let mode = self.namespace.vault().get_item(remote).map(|item| item.node.mode);
             if !local.is_symlink() {
+                // The pass of the parent has restored its time.
+                let parent = local.parent().filter(|_| *local != self.root.local && !local.exists());
+                let modified = parent.and_then(|parent| parent.metadata().ok()?.modified().ok());
                 PathMapping::create_root(local, remote, mode)?;
+                if let Some((parent, modified)) = parent.zip(modified) {
+                    set_modified(parent, Timestamp::from_system_time(modified)).ok();
+                }
             }
         }
         let vault = Vault::from_mount(self.namespace, mount.clone(), Some(filter));

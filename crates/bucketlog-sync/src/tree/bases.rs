@@ -146,15 +146,16 @@ pub(super) fn apply_other_log_bases(remote: &Catalog, local: &LocalTree, synced:
 /// local change. If the user has not changed them and the vault has a later edit, they give it the name.
 ///
 /// An unchanged item keeps a base below [`Catalog::lost_history_size`], because the vault has replaced or removed that version.
-pub(super) fn remove_unknown_bases(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
-    let root = &local.mapping.remote;
-    let is_unknown = |(path, base): &(&VaultPath, &Base)| match remote.get_current(path) {
-        _ if base.is_moved() => false,
-        Some((current, node)) if current.number == base.version => node.content.compute_id() != base.content_id,
-        _ => !path.is_root() && find_summary(remote, path, base).is_none(),
-    };
-    let unknown: Vec<_> =
-        synced.walk_bases(root).filter(is_unknown).map(|(path, base)| (path.clone(), base.clone())).collect();
+/// It also keeps one below `accepted_loss_size`, whose version was either removed or lost. The result lists those paths.
+pub(super) fn remove_unknown_bases(
+    remote: &Catalog,
+    local: &LocalTree,
+    synced: &mut SyncedTree,
+    accepted_loss_size: u64,
+) -> Vec<VaultPath> {
+    let bases = synced.walk_bases(&local.mapping.remote).filter(|(path, base)| is_unknown_base(remote, path, base));
+    let unknown = Vec::from_iter(bases.map(|(path, base)| (path.clone(), base.clone())));
+    let mut ambiguous_paths = Vec::new();
     for (path, base) in unknown {
         let to_base = |summary: VersionSummary| {
             let base = Base { version: summary.number, ..base.clone() };
@@ -174,6 +175,15 @@ pub(super) fn remove_unknown_bases(remote: &Catalog, local: &LocalTree, synced: 
         if stored_base.is_none() && is_lost_history && !is_changed {
             continue;
         }
+        if stored_base.is_none()
+            && !is_changed
+            && (1..accepted_loss_size).contains(&base.version)
+            && remote.chunks.closed.contains(&base.version)
+            && remote.get_current(&path).is_none_or(|(_, node)| node.content.compute_id() != base.content_id)
+        {
+            ambiguous_paths.push(path);
+            continue;
+        }
         let is_outdated =
             remote.get_current(&path).zip(local.items.get(&path)).is_some_and(|((current, node), item)| {
                 // The item has the contents of `base`, so its later times are not those of an edit.
@@ -190,6 +200,16 @@ pub(super) fn remove_unknown_bases(remote: &Catalog, local: &LocalTree, synced: 
         if may_exist && synced.get_base(&path).is_none() {
             synced.set_other_log_base(&path, Some(&base));
         }
+    }
+    ambiguous_paths
+}
+
+/// Returns true if the log lacks the version of `base`.
+pub(super) fn is_unknown_base(remote: &Catalog, path: &VaultPath, base: &Base) -> bool {
+    match remote.get_current(path) {
+        _ if base.is_moved() => false,
+        Some((current, node)) if current.number == base.version => node.content.compute_id() != base.content_id,
+        _ => !path.is_root() && find_summary(remote, path, base).is_none(),
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use bucketlog_files::internal::{IoContext, Result};
-use bucketlog_files::{Content, VaultPath};
+use bucketlog_files::{Content, FileError, VaultPath};
 use bucketlog_vault_core::catalog::Catalog;
 use itertools::iproduct;
 
@@ -41,9 +41,9 @@ impl Trees {
         let keeps_restores = self.has_restore_target(&shared.tree_states);
         self.resolve_intents(remote);
         let is_put_state = self.state.is_put_state();
+        apply_other_log_bases(remote, &self.local, &mut self.state.tree);
+        self.resolve_unknown_bases(remote);
         let (local, synced) = (&self.local, &mut self.state.tree);
-        apply_other_log_bases(remote, local, synced);
-        remove_unknown_bases(remote, local, synced);
         resolve_unconfirmed_bases(remote, local, synced, !is_put_state);
         let has_remote_tree = root.is_root() || remote.get_current(&root).is_some() || local.is_complete();
         let is_foreign_tree =
@@ -124,6 +124,24 @@ impl Trees {
             synced.set_base(&root, Some(Base::new(0, item.node.to_summary(), item)));
         }
         Ok(())
+    }
+
+    /// Runs [`remove_unknown_bases`]. `sync` and `put` fail each item that may be either deleted or the only copy, unless it
+    /// is the one that `put` names.
+    fn resolve_unknown_bases(&mut self, remote: &Catalog) {
+        let (local, synced, root) = (&self.local, &mut self.state.tree, &self.local.mapping.remote);
+        let paths = remove_unknown_bases(remote, local, synced, self.accepted_loss_size);
+        if self.command == Command::Put && paths.contains(root) {
+            remove_unknown_bases(remote, local, synced, 0);
+        } else if matches!(self.command, Command::Put | Command::Sync) {
+            let message = "the bucket has lost this version's metadata, so it may have been deleted; store it again with \
+                `bucketlog put` of this path, or remove it here";
+            for path in paths {
+                if self.local.items.contains_key(&path) {
+                    self.fail_path(&path, FileError::InvalidInput(message.into()));
+                }
+            }
+        }
     }
 
     /// Removes the bases of each absent directory that the profile synchronizes at another local path. It was not deleted.

@@ -108,6 +108,7 @@ impl Vault {
             *mode = item.node.mode;
         }
         pass.pull_changes(plan).await?;
+        pass.transfer_root_attributes().await;
         if let Some(version) = version {
             pass.run_step(Trees::mark_restored_bases).await;
             pass.run_step(Trees::unmark_current_versions).await;

@@ -10,6 +10,7 @@ mod copies;
 mod correction;
 mod disks;
 mod download;
+mod folder_root;
 mod get;
 mod lineage;
 mod lost;

@@ -91,7 +91,9 @@ impl Trees {
         let is_accepted_directory = |base: &Base| {
             !base.is_moved()
                 && base.origin.as_ref().is_some_and(|origin| origin.share.is_none())
-                && remote.get_current(destination.1).is_some_and(|(version, _)| version.number == base.version)
+                && remote
+                    .get_current(destination.1)
+                    .is_some_and(|(version, _)| (version.write_number..=version.number).contains(&base.version))
         };
         if states.len() == 1
             && states.get(destination.1).and_then(|state| state.base.as_ref()).is_some_and(is_accepted_directory)

@@ -13,7 +13,7 @@ use itertools::{EitherOrBoth, merge_join_by};
 use parking_lot::Mutex;
 
 use super::attached::{list_attached_paths, list_former_folders};
-use super::bases::has_content;
+use super::bases::{has_content, is_unknown_base};
 use super::migration::{describes_log, find_other_bucket_file, find_version_1_file, migrate_state};
 use super::moved::MovedStates;
 use super::plan::{Plan, plan_changes};
@@ -54,6 +54,8 @@ pub(super) struct Trees {
     pub moved_states: MovedStates,
     /// In a shared folder's first pass, those of [`list_former_folders`] that can be read, with their histories.
     pub former_folders: BTreeMap<BucketId, bucketlog_files::Vault>,
+    /// The result of [`bucketlog_files::Vault::fetch_accepted_loss_size`], if a base needs it, or else 0.
+    pub accepted_loss_size: u64,
     pub report: SyncReport,
     /// The first error of an upload or download.
     pub error: Option<FileError>,
@@ -171,6 +173,7 @@ impl Pass {
                 state,
                 moved_states: MovedStates::new(),
                 former_folders: BTreeMap::new(),
+                accepted_loss_size: 0,
                 report,
                 error: None,
                 cancellation_refusal: None,
@@ -207,6 +210,10 @@ impl Pass {
         self.cancel_pending_commits().await?;
         if self.run_step(|trees, shared| trees.needs_history(shared)).await {
             self.load_history().await?;
+        }
+        if self.run_step(|trees, shared| trees.has_closed_unknown_base(shared)).await {
+            let size = self.vault.fetch_accepted_loss_size().boxed().await?;
+            self.trees.lock().accepted_loss_size = size;
         }
         let paths = self.run_step(|trees, shared| trees.list_files_to_hash(shared)).await?;
         self.read_files(paths, ReadMode::Hash).await?;
@@ -322,6 +329,15 @@ impl Trees {
         self.state.tree.walk_tree(root).next().is_some() || has_remote_tree && has_local_item
     }
 
+    /// Returns true if a collection has closed the record of a base that the log lacks.
+    fn has_closed_unknown_base(&self, shared: &Shared) -> bool {
+        let remote = &shared.state.read().catalog;
+        let mut bases = self.state.tree.walk_bases(&self.local.mapping.remote);
+        !self.local.is_complete()
+            && bases
+                .any(|(path, base)| remote.chunks.closed.contains(&base.version) && is_unknown_base(remote, path, base))
+    }
+
     /// Applies the cached contents, and lists the other files whose paths have a history. A file at a new path is an
     /// edit whatever it contains, so only its upload reads it.
     fn list_files_to_hash(&mut self, shared: &Shared) -> Result<Vec<VaultPath>> {
@@ -332,11 +348,9 @@ impl Trees {
         let has_history = |path: &VaultPath| {
             !replica.catalog.list_summaries(path).is_empty()
                 || self.moved_states.contains_key(path)
-                || self
-                    .state
-                    .tree
-                    .get_base(path)
-                    .is_some_and(|base| base.is_moved() || base.version < replica.catalog.lost_history_size)
+                || self.state.tree.get_base(path).is_some_and(|base| {
+                    base.is_moved() || base.version < replica.catalog.lost_history_size.max(self.accepted_loss_size)
+                })
         };
         let needs_hash = |(path, item): &(&VaultPath, &LocalItem)| item.is_unread() && has_history(path);
         Ok(self.local.items.iter().filter(needs_hash).map(|(path, _)| path.clone()).collect())

@@ -183,7 +183,7 @@ fn join_descending<'a, Left, Right>(
 }
 
 /// Returns `remote_mode` without the group's and others' permissions that `local_mode` denies.
-fn intersect_modes(remote_mode: u32, local_mode: u32) -> u32 {
+pub(super) fn intersect_modes(remote_mode: u32, local_mode: u32) -> u32 {
     remote_mode & (local_mode | OWNER_ACCESS)
 }
 

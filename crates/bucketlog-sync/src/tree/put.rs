@@ -63,12 +63,16 @@ impl Vault {
         let other_count = pass.run_step(Trees::check_source).await?;
         pass.prepare_trees().await?;
         let (plan, summary) = pass.push_changes(&mut space).await?;
-        pass.run_step(move |trees, _| {
+        pass.transfer_root_attributes().await;
+        pass.run_step(move |trees, shared| {
             let (report, error) = trees.finish(plan.skipped)?;
+            // The mode of a shared folder's directory has no version in the folder.
+            let last_number = shared.state.read().log_size.checked_sub(1);
+            let last_number = last_number.filter(|_| report.uploaded.iter().any(VaultPath::is_root));
             let nodes = trees.local.items.values().map(|item| &item.node);
             let report = PutReport {
                 path: trees.local.mapping.remote.clone(),
-                version: summary.version,
+                version: summary.version.or(last_number),
                 file_count: nodes.clone().filter(|node| !node.is_directory()).count(),
                 byte_count: nodes.map(|node| node.size()).sum(),
                 uploaded_bytes: summary.uploaded_bytes,

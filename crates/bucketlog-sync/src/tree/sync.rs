@@ -127,6 +127,7 @@ impl SyncSession {
             .await;
         let skipped = std::mem::take(&mut plan.skipped);
         pass.pull_changes(plan).await?;
+        pass.transfer_root_attributes().await;
         pass.run_step(|trees, _| {
             let (report, error) = trees.finish(skipped)?;
             // The replaced rules may have ignored more.

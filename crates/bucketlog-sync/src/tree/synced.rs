@@ -197,6 +197,14 @@ pub(super) struct PutSource {
     pub location: Option<(Digest, Digest)>,
 }
 
+/// The attributes that the directory of a shared folder had on both sides at the end of a pass.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RootAttributes {
+    pub remote_mode: u32,
+    pub local_mode: u32,
+    pub local_modified: Timestamp,
+}
+
 /// The stored form of a [`SyncedTree`] is a sequence of these.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Update {
@@ -219,6 +227,7 @@ pub(crate) enum Update {
     IgnoreFile(Vec<u8>, bool),
     #[allow(private_interfaces, reason = "other modules only store and decode updates")]
     OtherLogBase(VaultPath, Option<Box<Base>>),
+    RootAttributes(RootAttributes),
 }
 
 impl Update {
@@ -251,6 +260,7 @@ pub(super) struct SyncedTree {
     lost_base_marks: BTreeMap<VaultPath, bool>,
     /// In the ignore state, the local paths of the ignore files that any scan has loaded.
     ignore_files: BTreeSet<Vec<u8>>,
+    root_attributes: Option<RootAttributes>,
     unsaved_updates: Vec<Update>,
     /// The subtree that the running command compares. It is not stored.
     pub compared_root: VaultPath,
@@ -269,6 +279,10 @@ impl SyncedTree {
 
     pub fn enclosing_state(&self) -> Option<&str> {
         self.enclosing_state.as_deref()
+    }
+
+    pub fn root_attributes(&self) -> Option<RootAttributes> {
+        self.root_attributes
     }
 
     pub fn source_contents(&self) -> &BTreeMap<VaultPath, ContentId> {
@@ -528,6 +542,7 @@ impl SyncedTree {
                 versions.extract_if(root.get_descendant_range(), |_, first| *first <= version).for_each(drop);
                 versions.insert(root, version);
             }
+            Update::RootAttributes(attributes) => self.root_attributes = Some(attributes),
             Update::EnclosingState(name) => self.enclosing_state = name,
             Update::WidenedDirectories(modes) => self.widened_directories = modes,
             Update::UnmountedStates(key, states) if states.is_empty() => drop(self.unmounted_states.remove(&key)),
@@ -587,6 +602,7 @@ impl SyncedTree {
             .other_log_bases
             .iter()
             .map(|(path, base)| Update::OtherLogBase(path.clone(), Some(base.clone().into())));
+        let fields = fields.into_iter().chain(self.root_attributes.map(Update::RootAttributes));
         updates.chain(versions).chain(bases).chain(marks).chain(ignore_files).chain(fields).collect()
     }
 

@@ -106,6 +106,12 @@ impl ChunkIndex {
         self.get_reusable_location(chunk).is_some()
     }
 
+    /// Returns true if `chunk` is in a pack that a version uses or has used.
+    pub fn is_referenced(&self, chunk: &Digest) -> bool {
+        let mut packs = self.list_locations(chunk).iter().filter_map(|location| self.packs.get(&location.pack));
+        packs.any(|pack| pack.info.has_been_referenced)
+    }
+
     /// Returns true if the entry is an indexed pack or a reserve, or is closed or deleted.
     pub fn is_known_entry(&self, sequence: u64) -> bool {
         self.packs.contains_key(&sequence)

@@ -1,6 +1,8 @@
 //! Deletion, and its races with other devices.
 
 use bucketlog_vault::files::{EntryLog, FileError, GarbageOptions};
+use bytes::Bytes;
+use futures::stream::{self, StreamExt};
 
 use crate::support::{Device, FIRST_PACK, MIB, RESERVE_BYTES, TestBucket, describe_tree, generate_bytes, parse_path};
 
@@ -198,6 +200,111 @@ async fn deletion_also_deletes_the_unindexed_packs_of_an_interrupted_upload_of_t
         assert!((MIB..MIB + RESERVE_BYTES + 20_000).contains(&bucket.count_stored_bytes()));
         assert_eq!(collector.log.control.borrow().read_bytes > MIB, reads_blob);
     }
+}
+
+/// Streams `contents` to `path`, runs `action` once four packs are saved, and then ends the stream with its result.
+async fn write_paused_stream(
+    bucket: &TestBucket,
+    writer: &Device,
+    (path, contents): (&str, &[u8]),
+    action: impl Future<Output = Result<(), FileError>> + Send,
+) -> Result<(), FileError> {
+    let (start, rest) = contents.split_at(4 * MIB);
+    let finish_stream = async {
+        while bucket.count_stored_bytes() < 4_000_000 + RESERVE_BYTES {
+            tokio::task::yield_now().await;
+        }
+        action.await.map(|()| Bytes::copy_from_slice(rest))
+    };
+    let pieces = stream::iter([Ok(Bytes::copy_from_slice(start))]).chain(stream::once(finish_stream));
+    writer.vault.write_stream(&parse_path(path), pieces, None, None).await.map(drop)
+}
+
+#[tokio::test]
+async fn deletion_of_another_file_keeps_the_packs_of_a_running_stream() {
+    let (bucket, contents, path) = (TestBucket::new(), generate_bytes(5 * MIB), parse_path("scratch"));
+    let (writer, collector) = (bucket.open_device().await, bucket.open_device().await);
+    let delete_file = async {
+        collector.vault.write_file(&path, "text", None).await?;
+        collector.vault.delete_tree(&path).await.map(drop)
+    };
+    write_paused_stream(&bucket, &writer, ("video", &contents), delete_file).await.unwrap();
+    assert!(bucket.open_device().await.read_remote("video").await == contents);
+    collector.vault.delete_tree(&parse_path("video")).await.unwrap();
+    assert!(bucket.count_stored_bytes() < RESERVE_BYTES + 20_000);
+}
+
+#[tokio::test]
+async fn deletion_also_deletes_the_packs_of_an_interrupted_stream_of_the_file() {
+    for has_earlier_deletion in [false, true] {
+        let (bucket, contents, path) = (TestBucket::new(), generate_bytes(5 * MIB), parse_path("video"));
+        let writer = bucket.open_device().await;
+        let interrupt_writer = async {
+            writer.log.fail_after(0);
+            Ok(())
+        };
+        write_paused_stream(&bucket, &writer, ("video", &contents), interrupt_writer).await.unwrap_err();
+        let device = bucket.open_device().await;
+        if has_earlier_deletion {
+            device.vault.write_file(&path, "text", None).await.unwrap();
+            device.vault.delete_tree(&path).await.unwrap();
+        }
+        device.vault.write_file(&path, contents, None).await.unwrap();
+        bucket.open_device().await.vault.delete_tree(&path).await.unwrap();
+        assert!(bucket.count_stored_bytes() < RESERVE_BYTES + 20_000, "{has_earlier_deletion}");
+    }
+}
+
+#[tokio::test]
+async fn failed_stream_deletes_its_packs() {
+    for (is_refused, is_indexed) in itertools::iproduct!([false, true], [false, true]) {
+        let (bucket, contents, path) = (TestBucket::new(), generate_bytes(8 * MIB), parse_path("scratch"));
+        let (writer, other) = (bucket.open_device().await, bucket.open_device().await);
+        let fail_stream = async {
+            if is_indexed {
+                other.vault.write_file(&path, "text", None).await?;
+                other.vault.delete_tree(&path).await?;
+            }
+            writer.log.control.send_modify(|control| control.quota_bytes = Some(bucket.count_stored_bytes()));
+            if is_refused { Ok(()) } else { Err(FileError::InvalidInput("the source has failed".into())) }
+        };
+        let error = write_paused_stream(&bucket, &writer, ("video", &contents), fail_stream).await.unwrap_err();
+        assert_eq!(error.is_quota_exceeded(), is_refused);
+        assert!(bucket.count_stored_bytes() < RESERVE_BYTES + 20_000, "{is_refused} {is_indexed}");
+    }
+}
+
+#[tokio::test]
+async fn failed_stream_keeps_the_packs_that_its_repeat_reuses() {
+    let (bucket, contents, path) = (TestBucket::new(), generate_bytes(5 * MIB), parse_path("scratch"));
+    let writer = bucket.open_device().await;
+    let [is_indexed, is_reused, has_failed] = [(); 3].map(|()| tokio::sync::Notify::new());
+    let fail_stream = async {
+        writer.vault.write_file(&path, "text", None).await?;
+        writer.vault.delete_tree(&path).await?;
+        is_indexed.notify_one();
+        is_reused.notified().await;
+        Err(FileError::InvalidInput("the source has failed".into()))
+    };
+    let first = async {
+        write_paused_stream(&bucket, &writer, ("video", &contents), fail_stream).await.unwrap_err();
+        has_failed.notify_one();
+    };
+    let second = async {
+        is_indexed.notified().await;
+        let completed_bytes = writer.vault.get_progress().completed_bytes;
+        let wait_for_failure = async {
+            while writer.vault.get_progress().completed_bytes < completed_bytes + 4_000_000 {
+                tokio::task::yield_now().await;
+            }
+            is_reused.notify_one();
+            has_failed.notified().await;
+            Ok(())
+        };
+        write_paused_stream(&bucket, &writer, ("video", &contents), wait_for_failure).await.unwrap();
+    };
+    tokio::join!(first, second);
+    assert!(bucket.open_device().await.read_remote("video").await == contents);
 }
 
 #[tokio::test]

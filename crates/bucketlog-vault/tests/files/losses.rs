@@ -228,3 +228,60 @@ async fn check_removal_with_lost_history(collection_count: usize) {
     assert_eq!(other.read_remote("deleted/reused").await, b"new");
     assert_eq!(report.kept.len(), 2);
 }
+
+#[tokio::test]
+async fn file_that_an_accepted_loss_may_have_deleted_is_stored_only_if_put_names_it() {
+    for is_lost in [true, false] {
+        let (bucket, archive, device) = loop {
+            let bucket = TestBucket::new();
+            let device = bucket.open_device().await;
+            device.write_local("sync/removed", "removed");
+            device.sync_root().await;
+            let archive = bucket.copy_bucket();
+            device.run_script("rm sync/removed");
+            for name in ["sync/file", "sync/directory/file", "sync/edited"] {
+                device.write_local(name, name);
+            }
+            device.sync_root().await;
+            device.vault.delete_tree(&parse_path("removed")).await.unwrap();
+            // The hash of a row, which includes its time, can end a page early.
+            if count_pages(&bucket) == 2 {
+                break (bucket, archive, device);
+            }
+        };
+        let log_size = bucket.entries.lock().len() as u64;
+        let [first, second] = [5, 4].map(|offset| import_without_entry(&bucket, log_size - offset));
+        // Either the page of the current files is lost, or an earlier import has rolled them back.
+        let mut imported = match is_lost {
+            true if first.open_device().await.list_remote().await.is_empty() => first,
+            true => second,
+            false => archive,
+        };
+        let collector = imported.open_device().await;
+        collector.vault.allow_lost_entries();
+        for _ in 0..2 {
+            collector.vault.write_file(&parse_path("temporary"), "text", None).await.unwrap();
+            collector.vault.delete_tree(&parse_path("temporary")).await.unwrap();
+        }
+        imported = imported.copy_bucket();
+        let device = imported.reopen_device(device).await;
+        device.write_local("sync/edited", "edit");
+        if is_lost {
+            for is_put in [false, true, false] {
+                let (local, root) = (device.get_path("sync"), parse_path("/"));
+                let error = match is_put {
+                    true => device.vault.put_tree(&local, &root).await.unwrap_err(),
+                    false => device.vault.sync_directory(&local, &root).await.unwrap_err(),
+                };
+                assert!(error.to_string().contains("may have been deleted"), "{error}");
+                assert_eq!(device.list_remote().await, ["edited"]);
+            }
+            for name in ["file", "directory"] {
+                device.vault.put_tree(&device.get_path(&format!("sync/{name}")), &parse_path(name)).await.unwrap();
+            }
+        }
+        device.sync_root().await;
+        assert_eq!(device.list_remote().await[..4], ["directory", "directory/file", "edited", "file"]);
+        assert_eq!(device.read_remote("directory/file").await, b"sync/directory/file");
+    }
+}

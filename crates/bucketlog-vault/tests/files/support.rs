@@ -35,6 +35,8 @@ pub struct TestBucket {
     pub phrase: RecoveryPhrase,
     pub network: NetworkId,
     pub bucket_index: u32,
+    /// The number of entries that [`Self::copy_bucket`] has copied.
+    pub archive_size: Option<u64>,
 }
 
 /// One device's connection to a [`TestBucket`].
@@ -45,6 +47,7 @@ pub struct MemoryLog {
     network: NetworkId,
     /// `None` for an archive.
     pub bucket: Option<BucketId>,
+    archive_size: Option<u64>,
     /// The blobs of the appends that failed with an outage.
     failed_blobs: Arc<Mutex<Vec<Bytes>>>,
     pub control: watch::Sender<Control>,
@@ -94,13 +97,15 @@ impl TestBucket {
             phrase: RecoveryPhrase::generate(),
             network: NetworkId([1; 32]),
             bucket_index: 0,
+            archive_size: None,
         }
     }
 
     /// Returns the owner's next bucket with a copy of the entries, as an import creates it.
     pub fn copy_bucket(&self) -> Self {
         let entries = Arc::new(Mutex::new(self.entries.lock().clone()));
-        Self { entries, phrase: self.phrase.clone(), network: self.network, bucket_index: self.bucket_index + 1 }
+        let (phrase, archive_size) = (self.phrase.clone(), Some(entries.lock().len() as u64));
+        Self { entries, phrase, network: self.network, bucket_index: self.bucket_index + 1, archive_size }
     }
 
     pub fn get_access(&self) -> BucketAccess {
@@ -120,6 +125,7 @@ impl TestBucket {
             author,
             network,
             bucket,
+            archive_size: self.archive_size,
             failed_blobs: Arc::default(),
             control: watch::Sender::default(),
         };
@@ -169,7 +175,7 @@ pub fn push_entry(entries: &mut Vec<StoredEntry>, kind: EntryKind, blob: Bytes, 
 impl MemoryLog {
     /// Returns the same device's connection to the `entries` of `bucket`. It shares the `control`.
     pub fn connect_bucket(&self, bucket: BucketId, entries: Arc<Mutex<Vec<StoredEntry>>>, author: Author) -> Self {
-        Self { entries, author, bucket: Some(bucket), failed_blobs: Arc::default(), ..self.clone() }
+        Self { entries, author, bucket: Some(bucket), archive_size: None, failed_blobs: Arc::default(), ..self.clone() }
     }
 
     pub fn fail_after(&self, append_count: usize) {
@@ -316,6 +322,10 @@ impl EntryLog for MemoryLog {
     fn fetch_imported_range(&self) -> BoxFuture<'_, Result<Option<Range<u64>>, Error>> {
         let is_import = self.entries.lock().iter().any(is_loss_marker);
         future::ok(is_import.then(|| 0..self.entries.lock().len() as u64)).boxed()
+    }
+
+    fn fetch_archive_size(&self) -> BoxFuture<'_, Result<Option<u64>, Error>> {
+        future::ok(self.archive_size.map(|size| size.min(self.entries.lock().len() as u64))).boxed()
     }
 
     fn wait_for_entry(&self, sequence: u64) -> BoxFuture<'_, Result<(), Error>> {

@@ -289,6 +289,7 @@ impl Model {
             return Box::pin(self.run_share(user)).await;
         }
         let Some(operation) = self.choose_operation(user) else { return };
+        let noted_versions = self.list_moved_versions(user, &operation).await;
         let append_count = self.random.random_bool(0.3).then(|| self.random.random_range(0..6));
         self.trace.push(format!("user {user}: {operation:?}, with a crash after {append_count:?} appends"));
         append_count.into_iter().for_each(|count| self.devices[user][0].device.log.fail_after(count));
@@ -301,6 +302,24 @@ impl Model {
             Box::pin(self.run_operation(&self.devices[user][0], &operation, true)).await.unwrap();
         }
         self.apply_operation(user, operation);
+        for (path, number, text) in noted_versions {
+            match self.devices[user][0].read_text(&path.to_string(), Some(number)).await {
+                Err(error) => assert!(error.to_string().contains("is ambiguous"), "{path} {number}: {error}"),
+                Ok(restored) => assert_eq!(restored, text, "version {number} of {path}"),
+            }
+        }
+    }
+
+    /// Returns the new path, the number and the text of each current file in the folders that `operation` moves.
+    async fn list_moved_versions(&self, user: usize, operation: &Operation) -> Vec<(VaultPath, u64, String)> {
+        let (Operation::Rename(source, destination), mut versions) = (operation, Vec::new()) else { return Vec::new() };
+        for root in self.buckets[user].folders.keys().filter(|root| root.is_within(source)) {
+            for item in self.devices[user][0].list_tree(root, None).await.unwrap().into_result().unwrap() {
+                let text = self.texts.lock().get(&item.node.content.compute_id()).cloned();
+                versions.extend(text.map(|text| (item.path.rebase(source, destination).unwrap(), item.version, text)));
+            }
+        }
+        versions
     }
 
     async fn run_share(&mut self, user: usize) {

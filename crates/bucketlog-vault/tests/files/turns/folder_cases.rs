@@ -1,6 +1,7 @@
 //! Transfers whose directory changes its bucket, or whose files move between buckets.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use bucketlog_vault::files::{MoveConditions, NamespaceSyncSession, SkipReason};
@@ -327,6 +328,54 @@ async fn old_copy_of_one_folder_stays_out_of_the_next_folder_at_its_path() {
         new.device.run_script("cd home/client; rm -r contract invoices; printf later > later");
         new.sync_tree("home").await;
         assert_eq!(other.read_files().await, ["second/contract=second", "second/later=later"], "{command}");
+    }
+}
+
+/// Returns the permission bits and the modification time in seconds of the local path `name`.
+fn read_attributes(device: &UserDevice, name: &str) -> (u32, i64) {
+    let metadata = device.device.get_path(name).metadata().unwrap();
+    (metadata.mode() & 0o777, metadata.mtime())
+}
+
+#[tokio::test]
+async fn put_and_get_transfer_the_attributes_of_a_folders_directory() {
+    let (_, [laptop, desktop, member]) = create_devices(&["note=note"]).await;
+    let put_tree = async || laptop.run_put(&laptop.device.get_path("work"), &parse_path("work")).await.unwrap();
+    laptop.device.write_local("work/trip/plan", "plan");
+    put_tree().await.into_result().unwrap();
+    desktop.share_with("work/trip", &member, "trip").await;
+    laptop.device.run_script("chmod 700 work/trip; touch -d @1000 work/trip; touch -d @2000 work");
+    put_tree().await.into_result().unwrap();
+    let local = desktop.device.get_path("restored");
+    desktop.run_get(&parse_path("work"), &local, None).await.unwrap().into_result().unwrap();
+    assert_eq!(
+        (read_attributes(&desktop, "restored/trip"), read_attributes(&desktop, "restored").1),
+        ((0o700, 1000), 2000)
+    );
+
+    // An unchanged source undoes no other device's `chmod`.
+    desktop.device.run_script("chmod 750 restored/trip");
+    desktop.run_sync("restored", "work").await.unwrap().into_result().unwrap();
+    put_tree().await.into_result().unwrap();
+    assert_eq!(laptop.get_item(&parse_path("work/trip")).unwrap().node.mode, 0o750);
+}
+
+#[tokio::test]
+async fn sync_transfers_the_mode_of_a_folders_directory() {
+    let (user, [laptop, desktop, member]) = create_devices(&["trip/plan=plan"]).await;
+    laptop.device.run_script("chmod 755 home/trip");
+    laptop.sync_tree("home").await;
+    desktop.share_with("home/trip", &member, "trip").await;
+    desktop.sync_tree("home").await;
+    for (writer, reader, mode) in [(&laptop, &desktop, 0o700), (&desktop, &laptop, 0o775), (&laptop, &desktop, 0o750)] {
+        writer.device.run_script(&format!("chmod {mode:o} home/trip"));
+        writer.sync_tree("home").await;
+        let entry_count = user.bucket.entries.lock().len();
+        for device in [reader, writer] {
+            device.sync_tree("home").await;
+            assert_eq!(read_attributes(device, "home/trip").0, mode);
+        }
+        assert_eq!(user.bucket.entries.lock().len(), entry_count);
     }
 }
 

@@ -22,9 +22,14 @@ def run_scenario(root):
     device.run_json("import", root / ("intact.archive" if IS_CONTROL else "lost.archive"), "--roll-back", stdin=phrase)
     if not (directory / "secret").exists() or "Documents/secret" in device.list_paths():
         raise HarnessError("Documents/secret must be in the directory, and not in the bucket")
-    device.run_json("sync", directory, "Documents")
-    is_restored = "Documents/secret" in device.list_paths()
-    return ["sync exited 0 and uploaded Documents/secret, which rm had deleted"] if is_restored else []
+    result = device.run_command("sync", directory, "Documents")
+    if "Documents/secret" in device.list_paths():
+        return [f"sync exited {result.returncode} and uploaded Documents/secret, which rm had deleted"]
+    is_refused = (
+        result.returncode == 1 and b"may have been deleted" in result.stderr and (directory / "secret").exists()
+    )
+    is_expected = result.returncode == 0 if IS_CONTROL else is_refused
+    return [] if is_expected else [f"sync exited {result.returncode}: {result.stderr.decode()}"]
 
 
 if __name__ == "__main__":
