@@ -15,7 +15,7 @@ and in the edit table under a stored key. `document/resolution.rs` takes that co
 logged events. An ordinary autosave therefore writes nothing more than before.
 
 A move between buckets has no link in any log, and adding an operation would change how 0.4 replays. The moving device
-stores the move under `moves/`, between the copy and the removal. It counts only if the removal follows.
+stores the move under `moves/`, between the copy and the removal. It counts only if the log has [that removal's record](bugs/private-edit-follows-failed-move.md).
 
 Values have version 5 and a new prefix, so a running 0.4 neither saves them by path nor reports them as damaged. Values of
 version 4 stay where they are until they are saved. Their state is inferred from `origin` and from the opened contents.

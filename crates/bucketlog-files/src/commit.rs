@@ -66,6 +66,8 @@ pub struct CommitOptions {
     pub version_edit: Option<EditId>,
     /// If true, a write that lacks its contents holds back the other changes.
     pub is_atomic: bool,
+    /// The time of the records, by which the caller can recognize them. The default is the time of each append.
+    pub time: Option<Timestamp>,
 }
 
 impl Vault {
@@ -114,7 +116,7 @@ impl Vault {
         changes: Vec<Change>,
         options: CommitOptions,
     ) -> Result<Commit> {
-        let CommitOptions { mut id, version_edit: edit, is_atomic } = options;
+        let CommitOptions { mut id, version_edit: edit, is_atomic, time } = options;
         let uploaded = locate_uploaded_chunks(&index);
         self.check_reused_packs(&uploaded, &changes).await;
         let mut commit = Commit { outcomes: vec![Outcome::ContentMissing; changes.len()], ..Commit::default() };
@@ -130,7 +132,7 @@ impl Vault {
             if is_atomic && batch.len() < change_count {
                 batch.clear();
             }
-            self.commit_batch(std::mem::take(&mut index), batch, id, None, &mut commit).await?;
+            self.commit_batch(std::mem::take(&mut index), batch, id, None, time, &mut commit).await?;
             id = id.map(|id| EditId { index: id.index + 1, ..id });
         }
         Ok(commit)
@@ -146,7 +148,8 @@ impl Vault {
             changes.into_iter().map(|change| change.into_operation(catalog, &uploaded, None)).collect()
         };
         if let Some(batch) = batch {
-            self.commit_batch(extra, batch.into_iter().enumerate().collect(), Some(id), None, &mut commit).await?;
+            self.commit_batch(extra, batch.into_iter().enumerate().collect(), Some(id), None, None, &mut commit)
+                .await?;
         }
         Ok(commit)
     }
@@ -201,7 +204,7 @@ impl Vault {
             };
             let Some(batch) = batch else { return Ok(Some(commit)) };
             let (batch, log_size) = (batch.into_iter().enumerate().collect(), is_limited.then_some(log_size));
-            self.commit_batch(extra.clone(), batch, Some(id), log_size, &mut commit).await?;
+            self.commit_batch(extra.clone(), batch, Some(id), log_size, None, &mut commit).await?;
             if !is_limited || commit.outcomes.iter().any(|outcome| !matches!(outcome, Outcome::ContentMissing)) {
                 return Ok(Some(commit));
             }
@@ -219,6 +222,7 @@ impl Vault {
         batch: Vec<(usize, Operation)>,
         id: Option<EditId>,
         log_size: Option<u64>,
+        time: Option<Timestamp>,
         commit: &mut Commit,
     ) -> Result<()> {
         let get_rejection = |operation: &Operation| match operation {
@@ -232,7 +236,7 @@ impl Vault {
         if operations.is_empty() {
             return Ok(());
         }
-        let result = self.append_record_at(operations, log_size).await;
+        let result = self.append_dated_record(operations, log_size, time).await;
         match result.and_then(|(version, outcome)| Ok((version, outcome.ok_or(FileError::ConcurrentCollection)?))) {
             Ok((_, outcome)) if outcome.is_rejected => {
                 rejections.iter().for_each(|(index, _)| commit.outcomes[*index] = Outcome::ContentMissing);

@@ -249,7 +249,7 @@ impl Vault {
         resolved_size: Option<u64>,
     ) -> Result<Commit> {
         let Some(resolved_size) = resolved_size else {
-            let options = CommitOptions { id: Some(id), version_edit, is_atomic: true };
+            let options = CommitOptions { id: Some(id), version_edit, is_atomic: true, time: None };
             return self.commit_edit(index, vec![change], options).await;
         };
         // Of two concurrent records, the second would have no effect.

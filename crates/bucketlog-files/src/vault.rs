@@ -67,6 +67,10 @@ pub struct Shared {
     pub(crate) append_lock: tokio::sync::RwLock<()>,
     /// Held during the conditional commit of a queued edit in a shared folder.
     pub(crate) shared_edit_lock: tokio::sync::Mutex<()>,
+    /// The trees that this handle is moving to another bucket. Their edits wait, and then follow.
+    pub(crate) suspended_roots: Mutex<Vec<VaultPath>>,
+    /// Each attempt to save an edit shares it, so that a move can wait for those that are running.
+    pub(crate) flush_lock: tokio::sync::RwLock<()>,
     /// The queued edits that this handle is saving. An entry is true once a primary has acknowledged its record.
     pub(crate) flushed_edits: tokio::sync::watch::Sender<BTreeMap<EditId, bool>>,
     /// The keyring of an empty log.
@@ -154,6 +158,8 @@ impl Vault {
             editors: Mutex::default(),
             append_lock: Default::default(),
             shared_edit_lock: Default::default(),
+            suspended_roots: Mutex::default(),
+            flush_lock: Default::default(),
             flushed_edits: Default::default(),
             options,
             signing_key: keys.signing_key().clone(),

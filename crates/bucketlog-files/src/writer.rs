@@ -174,9 +174,19 @@ impl Vault {
         operations: Vec<Operation>,
         log_size: Option<u64>,
     ) -> Result<(u64, Option<RecordOutcome>)> {
+        self.append_dated_record(operations, log_size, None).await
+    }
+
+    /// Like [`Self::append_record_at`]. The record's default `time` is now.
+    pub(super) async fn append_dated_record(
+        &self,
+        operations: Vec<Operation>,
+        log_size: Option<u64>,
+        time: Option<Timestamp>,
+    ) -> Result<(u64, Option<RecordOutcome>)> {
         // With a `log_size`, the caller may hold the lock.
         let _guard = if log_size.is_none() { Some(self.0.append_lock.read().await) } else { None };
-        let mut record = Record { device: self.0.device, time: Timestamp::now(), operations };
+        let mut record = Record { device: self.0.device, time: time.unwrap_or_else(Timestamp::now), operations };
         let edit = record.find_commit_id().map(|commit| commit.edit);
         let compress_record = move |shared: &Shared| {
             record.sign_if_privileged(&shared.signing_key);

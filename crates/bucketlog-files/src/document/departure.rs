@@ -1,12 +1,14 @@
-//! Decides whether an edit may restore a file in a shared folder.
+//! Decides whether an edit may be saved in a shared folder that its file may have left.
 //!
 //! A move out of the folder is a removal there. `sync` may store no copy that shows the move, so each removal counts as one
 //! unless the log proves that another user has appended it.
 
-use crate::catalog::PathRemoval;
-use crate::error::Result;
+use std::collections::BTreeMap;
+
+use crate::catalog::{Overwrite, PathRemoval};
+use crate::error::{FileError, Result};
 use crate::log::read_entry;
-use crate::{Author, Vault, VaultPath};
+use crate::{Author, Location, Presence, Vault, VaultPath};
 
 /// The user who has appended an entry of a shared folder.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,6 +42,32 @@ impl Vault {
             }
         }
         Ok(false)
+    }
+
+    /// Returns true if the user may have taken the file of `location` out of this shared folder, and given its path to another.
+    pub(super) async fn is_possible_substitution(&self, location: &Location) -> Result<bool> {
+        let scope = self.0.get_queue()?.scope.as_ref();
+        let Some(scope) = scope.filter(|_| location.presence == Presence::Stored) else { return Ok(false) };
+        self.refresh_history().await?;
+        let (mut overwrites, summaries) = {
+            let catalog = &self.0.state.read().catalog;
+            (catalog.list_overwrites(&location.path, location.version), catalog.list_summaries(&location.path))
+        };
+        let get_device = |overwrite: &Overwrite| overwrite.writer.map(|(device, _)| device);
+        // One entry of each device shows its user.
+        for (device, number) in BTreeMap::from_iter(overwrites.iter().map(|item| (get_device(item), item.number))) {
+            if self.fetch_entry_user(number, scope.is_own).await? == EntryUser::Other {
+                overwrites.retain(|overwrite| get_device(overwrite) != device);
+            }
+        }
+        if overwrites.is_empty() {
+            return Ok(false);
+        }
+        let report_closure =
+            || FileError::InvalidInput(format!("the namespace of the shared folder {} is closed", scope.path));
+        let namespace = scope.namespace.upgrade().ok_or_else(report_closure)?;
+        let nodes = Vec::from_iter(summaries.into_iter().filter_map(|summary| summary.node));
+        namespace.has_possible_copy(scope.id, (&location.path, &nodes), &overwrites).await
     }
 
     /// `is_owner` is true if the user owns the folder.

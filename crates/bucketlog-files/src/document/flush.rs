@@ -15,10 +15,28 @@ use crate::commit::{Change, CommitOptions};
 use crate::contents::FileWrite;
 use crate::error::{FileError, Result, retry_after_collection};
 use crate::queue::{EditorState, Move, QueuedEdit};
-use crate::{Attachment, Conflict, EditId, Location, Namespace, Timestamp, Vault, VaultPath};
+use crate::{Attachment, Conflict, EditId, Namespace, Vault, VaultPath};
 
 /// The most files whose edits are saved at once.
 const FLUSH_CONCURRENCY: usize = 8;
+
+/// The result of [`Vault::suspend_flushes`].
+pub(crate) struct FlushSuspension {
+    vault: Vault,
+    root: VaultPath,
+}
+
+impl Drop for FlushSuspension {
+    fn drop(&mut self) {
+        let mut roots = self.vault.0.suspended_roots.lock();
+        if let Some(index) = roots.iter().position(|root| *root == self.root) {
+            roots.swap_remove(index);
+        }
+        if let Some(queue) = &self.vault.0.queue {
+            queue.reassignments.send_replace(());
+        }
+    }
+}
 
 impl Vault {
     /// Yields whenever a [`Self::flush_queue`] of this handle may have changed the `SaveState` of an edit.
@@ -83,11 +101,19 @@ impl Vault {
         Ok(())
     }
 
-    /// Records that the tree `source` is about to be removed because `destination`, in another bucket, has its copy.
-    pub(crate) async fn record_move(&self, source: Location, destination: Location) -> Result<()> {
+    /// Records that a tree is removed from one bucket because this one has its copy.
+    pub(crate) async fn record_move(&self, item: &Move) -> Result<()> {
         let Some(queue) = &self.0.queue else { return Ok(()) };
         self.persist_cache().await?;
-        queue.store_move(&Move { source, destination, time: Timestamp::now() }).await
+        queue.store_move(item).await
+    }
+
+    /// Keeps this handle's flushes from saving an edit in the tree `root` until the result is dropped.
+    pub(crate) async fn suspend_flushes(&self, root: &VaultPath) -> FlushSuspension {
+        self.0.suspended_roots.lock().push(root.clone());
+        let suspension = FlushSuspension { vault: self.clone(), root: root.clone() };
+        drop(self.0.flush_lock.write().await);
+        suspension
     }
 
     /// Returns the key, the assigned folder, and whether the file has left that, of each edit in one of the trees `roots`.
@@ -132,7 +158,7 @@ impl Vault {
                     Some(resolution.state)
                 }
                 _ => edit.state.clone().filter(|_| has_ended).and_then(|state| {
-                    Some(EditorState { location: find_unverified_destination(&state, &moves)?, ..state })
+                    Some(EditorState { location: find_unverified_destination(&state, &moves)?, anchor: None, ..state })
                 }),
             };
             if let Some(mut state) = state.filter(|state| state.location.share != share) {
@@ -164,7 +190,7 @@ impl Vault {
         flushed
     }
 
-    /// Returns `None` if the edit is reassigned, waits for the one that it is based on, or was saved or discarded meanwhile.
+    /// Returns `None` if the edit is reassigned, waits for its base or for a move, or was saved or discarded meanwhile.
     async fn flush_first_edit(&self, edits: &mut Vec<QueuedEdit>) -> Result<Option<Vec<Conflict>>> {
         let queue = self.0.get_queue()?;
         if !queue.contains_edit(&edits[0]).await? {
@@ -200,9 +226,11 @@ impl Vault {
 
     /// Makes one attempt to apply `edit`, unless it or a later edit of its editor is applied.
     async fn apply_edit(&self, edit: &QueuedEdit) -> Result<Option<Vec<Conflict>>> {
+        let _guard = self.0.flush_lock.read().await;
         let resolved_size = self.0.get_share().map(|_| self.0.state.read().log_size);
         let Some(state) = self.relocate_editor(edit).await? else { return Ok(None) };
-        if self.0.get_queue()?.has_predecessor(edit, &state).await? {
+        let is_suspended = self.0.suspended_roots.lock().iter().any(|root| state.location.path.is_within(root));
+        if is_suspended || self.0.get_queue()?.has_predecessor(edit, &state).await? {
             return Ok(None);
         }
         let Some(contents) = &edit.contents else { return self.apply_removal(edit, state).await };
@@ -221,16 +249,18 @@ impl Vault {
                  contents to another file, and discard it"
             )));
         }
-        if let Some(removal) = &state.removal
-            && self.is_possible_departure(&state.location.path, removal).boxed().await?
-        {
+        let base = self.0.find_base(edit, &state);
+        let has_left = match &state.removal {
+            Some(removal) => self.is_possible_departure(path, removal).boxed().await?,
+            None => base.is_none() && self.is_possible_substitution(&state.location).boxed().await?,
+        };
+        if has_left {
             let path = self.0.to_outer_path(path);
             return Err(FileError::InvalidInput(format!(
                 "one of your devices may have moved {path} out of its shared folder, or removed it, so its edit is not saved \
                  for the members; copy the edit's contents to another file, and discard it"
             )));
         }
-        let base = self.0.find_base(edit, &state);
         let write = FileWrite { path, base, id: edit.id, is_document: true, modified: edit.modified, resolved_size };
         match self.write_contents(write, contents).await {
             Err(FileError::Attached { .. }) => Err(FileError::ConcurrentCollection),
@@ -285,6 +315,7 @@ impl Vault {
             }
             let is_stored = edit.state.as_ref().is_some_and(|stored| {
                 stored.location.version != UNKNOWN_VERSION
+                    && (stored.anchor.is_some() || state.anchor.is_none())
                     && (&stored.location.share, &stored.location.path, &stored.signers)
                         == (&state.location.share, &state.location.path, &state.signers)
             });

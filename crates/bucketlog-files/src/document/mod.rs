@@ -12,6 +12,7 @@ mod resolution;
 use bucketlog_proof::random::generate_u64;
 use bytes::Bytes;
 
+pub(crate) use self::flush::FlushSuspension;
 pub(crate) use self::listing::EditPaths;
 pub use self::prefetch::Prefetcher;
 use super::error::{FileError, Result, retry_after_collection};
@@ -129,7 +130,13 @@ impl Vault {
             let presence = if is_new { Presence::New } else { location.presence };
             let location = Location { presence, ..location };
             let mut state = self.0.open_editor(location, base);
-            state.open_time = last.edit.state.as_ref().map_or(state.open_time, |earlier| earlier.open_time);
+            if let Some(earlier) = &last.edit.state {
+                state.open_time = earlier.open_time;
+                // The cache could not resolve the edit, so the location may be from before an import.
+                if earlier.location == state.location {
+                    state.anchor.clone_from(&earlier.anchor);
+                }
+            }
             let removal = last.removal.filter(|_| base.is_some());
             EditorState { is_base_pending: base.is_some(), predecessor: Some(last.key), removal, ..state }
         });

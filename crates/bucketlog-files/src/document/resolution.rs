@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use bucketlog_proof::BucketId;
 use bucketlog_proof::bucket_index::get_first_index;
 
-use crate::catalog::{AppliedEdit, Catalog, PathRemoval};
+use crate::catalog::{Anchor, AppliedEdit, Catalog, PathRemoval};
 use crate::queue::{EditorState, Move, QueuedEdit};
 use crate::replica::Replica;
 use crate::vault::Shared;
@@ -36,12 +36,24 @@ struct Resolver<'a> {
 }
 
 impl Shared {
-    /// Returns the state of an editor that starts now.
+    /// Returns the state of an editor that starts now, at a `location` that is as of the last replay if it is in this bucket.
     pub(super) fn open_editor(&self, location: Location, base: Option<ContentId>) -> EditorState {
+        let anchor = self.find_anchor(&self.state.read().catalog, &location);
+        EditorState { anchor, ..self.create_editor_state(location, base) }
+    }
+
+    /// Returns the [`EditorState::anchor`] of `location`, if that is a known version in this bucket.
+    fn find_anchor(&self, catalog: &Catalog, location: &Location) -> Option<(BucketId, Option<Anchor>)> {
+        let is_known = location.share == self.get_share() && ![0, UNKNOWN_VERSION].contains(&location.version);
+        is_known.then(|| (self.bucket, catalog.find_anchor(location)))
+    }
+
+    fn create_editor_state(&self, location: Location, base: Option<ContentId>) -> EditorState {
         let (signers, predecessor) = (vec![self.signing_key.public_key()], None);
         EditorState {
             revision: 0,
             location,
+            anchor: None,
             base,
             is_base_pending: false,
             is_inferred: false,
@@ -114,6 +126,14 @@ impl Shared {
 
     fn resolve_state(&self, edit: &QueuedEdit, moves: &[Move], is_fresh: bool) -> Resolution {
         let replica = &*self.state.read();
+        let Resolution { mut state, is_exact } = self.follow_state(replica, edit, moves, is_fresh);
+        if state.anchor.is_none() || edit.state.as_ref().is_none_or(|stored| stored.location != state.location) {
+            state.anchor = self.find_anchor(&replica.catalog, &state.location);
+        }
+        Resolution { state, is_exact }
+    }
+
+    fn follow_state(&self, replica: &Replica, edit: &QueuedEdit, moves: &[Move], is_fresh: bool) -> Resolution {
         let (catalog, last_number) = (&replica.catalog, replica.log_size.saturating_sub(1));
         let has_history = self.has_verified_catalog() && replica.has_history;
         let mut state = edit.state.clone().unwrap_or_else(|| self.infer_state(replica, edit));
@@ -135,6 +155,15 @@ impl Shared {
         }
         // Another process has seen more entries, or an import has rolled them back.
         let is_exact = has_history && (is_fresh || state.location.version <= last_number);
+        let is_rolled_back = |(bucket, anchor): &(BucketId, Option<Anchor>)| {
+            *bucket != self.bucket && *anchor != catalog.find_anchor(&state.location)
+        };
+        // This log may have another file at that version, whose renames and shares do not apply to the editor's.
+        if has_history && state.anchor.as_ref().is_some_and(is_rolled_back) {
+            let commit = resolver.commit.filter(|commit| commit.index > state.saved_index);
+            state.location.version = commit.map_or(last_number, |commit| commit.sequence);
+            state.location.presence = Presence::Removed;
+        }
         if state.location.version == UNKNOWN_VERSION {
             state.removal = find_undated_removal(catalog, &state.location);
         }
@@ -169,7 +198,7 @@ impl Shared {
             (None, Some(attachment)) => locate_in_share(attachment, &edit.path, UNKNOWN_VERSION),
             (None, None) => Location { share: None, path: edit.path.clone(), version, presence: Presence::New },
         };
-        let state = self.open_editor(location, edit.base);
+        let state = self.create_editor_state(location, edit.base);
         EditorState { is_base_pending: edit.base.is_some(), is_inferred: true, open_time: edit.modified, ..state }
     }
 }
@@ -215,8 +244,14 @@ impl<'a> Resolver<'a> {
             self.follow_events(&mut state, source.version);
             let destination = apply_move(item, &state.location)?;
             let removed = if state.location.presence == Presence::Stored { &state.location.path } else { &source.path };
-            let next = self.list_summaries(removed).into_iter().find(|summary| summary.number > source.version)?;
-            next.node.is_none().then_some(EditorState { location: destination, removal: None, ..state })
+            let number =
+                self.list_summaries(removed).into_iter().find(|summary| summary.number > source.version)?.number;
+            // The move may have failed or been rolled back, and another record have removed the file since.
+            let is_own_removal = |version: &Version| {
+                (version.number, &version.state, version.time) == (number, &VersionState::Removed, item.time)
+            };
+            let is_moved = self.replica.catalog.get_versions(removed).iter().any(is_own_removal);
+            is_moved.then_some(EditorState { location: destination, removal: None, ..state })
         };
         let mut later_moves = moves.iter().filter(|item| item.source.version >= state.location.version);
         let mut state = later_moves.find_map(follow_move).unwrap_or_else(|| {
@@ -412,12 +447,14 @@ fn find_undated_removal(catalog: &Catalog, location: &Location) -> Option<PathRe
     })
 }
 
-/// Returns where the first of `moves` has copied the file of `state`, for a folder whose log cannot show the removal.
+/// Returns where the first of `moves` has copied the file of `state`, for a folder whose log cannot show the removal. A
+/// move into another folder counts only if it is known to be saved.
 pub(super) fn find_unverified_destination<'a>(
     state: &EditorState,
     moves: impl IntoIterator<Item = &'a Move>,
 ) -> Option<Location> {
-    moves.into_iter().find_map(|item| match state.location.version {
+    let mut moves = moves.into_iter().filter(|item| item.is_saved || item.destination.share.is_none());
+    moves.find_map(|item| match state.location.version {
         UNKNOWN_VERSION if item.time >= state.open_time => {
             apply_move(item, &Location { version: 0, ..state.location.clone() })
         }

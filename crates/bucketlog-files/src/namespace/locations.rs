@@ -2,7 +2,10 @@
 
 use std::sync::atomic::Ordering;
 
+use bucketlog_proof::BucketId;
+
 use super::{Mount, Namespace};
+use crate::catalog::{NodeSummary, Overwrite};
 use crate::error::{FileError, Result};
 use crate::{Attachment, Location, Presence, Share, Vault, VaultPath};
 
@@ -66,6 +69,40 @@ impl Namespace {
             mount.vault.follow_path(location).await
         };
         Ok((self.run_in_share(&attachment, follow_path).await?, Some(attachment)))
+    }
+
+    /// Returns true if a bucket other than the shared folder `id` [has a possible copy](crate::catalog::Catalog::has_possible_copy) of its
+    /// file `source`.
+    pub(crate) async fn has_possible_copy(
+        &self,
+        id: BucketId,
+        source: (&VaultPath, &[NodeSummary]),
+        overwrites: &[Overwrite],
+    ) -> Result<bool> {
+        self.vault().refresh_history().await?;
+        {
+            let catalog = &self.vault().0.state.read().catalog;
+            let attachments = catalog.attachments.list_former().chain(catalog.attachments.get_share(&id));
+            let numbers = attachments.filter(|item| item.share.get_id() == id).filter_map(|item| item.number);
+            if catalog.has_possible_copy(source, overwrites, numbers.min().unwrap_or(0)) {
+                return Ok(true);
+            }
+        }
+        let mut attachments = self.list_attachments(&VaultPath::default());
+        attachments.retain(|attachment| attachment.share.get_id() != id);
+        let has_copy = |mount: Mount| async move {
+            mount.vault.refresh_history().await?;
+            Ok(mount.vault.0.state.read().catalog.has_possible_copy(source, overwrites, 0))
+        };
+        let copies = self.run_in_shares(attachments, has_copy).await;
+        if copies.value.contains(&true) {
+            return Ok(true);
+        }
+        copies.into_result().map(|_| false).map_err(|error| match error {
+            // The caller would take another folder's refusal or import for that of the folder `id`.
+            FileError::Client(_) if !error.is_unauthorized() => error,
+            error => FileError::InvalidInput(format!("cannot search the other shared folders for the file: {error}")),
+        })
     }
 
     /// Returns the attachment of the shared folder of `location`, as of the last refresh, wherever that has moved.

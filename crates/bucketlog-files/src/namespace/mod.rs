@@ -22,7 +22,7 @@ mod writes;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bucketlog_client::Client;
@@ -52,6 +52,10 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub struct Namespace(Arc<Inner>);
 
+/// A reference that does not keep a [`Namespace`] open.
+#[derive(Clone)]
+pub(crate) struct WeakNamespace(Weak<Inner>);
+
 /// The numbers of the vault's versions at a path whose shared folder has had the same numbers before a move renumbered it.
 const DISPLACED_NUMBERS: Range<u64> = 2 * RENUMBERING_STEP..3 * RENUMBERING_STEP;
 
@@ -70,6 +74,12 @@ pub struct Partial<T> {
     pub value: T,
     /// The path of each shared folder that has failed, and the cause.
     pub failures: Vec<(VaultPath, FileError)>,
+}
+
+impl WeakNamespace {
+    pub fn upgrade(&self) -> Option<Namespace> {
+        self.0.upgrade().map(Namespace)
+    }
 }
 
 impl<T> Partial<T> {
@@ -188,6 +198,10 @@ impl Namespace {
             mount.vault.close().await;
         }
         vault.close().await;
+    }
+
+    pub(crate) fn downgrade(&self) -> WeakNamespace {
+        WeakNamespace(Arc::downgrade(&self.0))
     }
 
     fn get_root_mount(&self) -> Mount {

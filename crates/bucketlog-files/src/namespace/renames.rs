@@ -5,10 +5,12 @@ use std::sync::Arc;
 use super::copy::{Tree, has_equal_nodes};
 use super::creation::MAX_ATTEMPTS;
 use super::{Mount, Namespace};
-use crate::commit::{Change, Outcome};
+use crate::commit::{Change, CommitOptions, Outcome};
+use crate::document::FlushSuspension;
 use crate::error::{FileError, Result, retry_after_collection};
+use crate::queue::Move;
 use crate::trees::{MoveOptions, check_destination, check_disjoint, select_replacement_mode};
-use crate::{MoveConditions, MoveReport, VaultPath};
+use crate::{MoveConditions, MoveReport, Timestamp, VaultPath};
 
 impl Namespace {
     /// Like [`crate::Vault::rename_tree`]. A shared folder itself moves only in this vault. A tree that enters or leaves
@@ -163,7 +165,7 @@ impl Namespace {
         destination: &VaultPath,
         options: MoveOptions,
     ) -> Result<Option<MoveReport>> {
-        let (tree, from) = &self.capture_source(source, options.is_rename).await?;
+        let (tree, from, _suspension) = &self.capture_source(source, options.is_rename).await?;
         if options
             .conditions
             .is_some_and(|seen| Some(seen.source_version) != self.get_item(source).map(|item| item.version))
@@ -204,15 +206,24 @@ impl Namespace {
             let Some(report) = copy_into_mount(&mount, &root, &current, from, &tree, options).await? else {
                 return Ok(None);
             };
+            let (source, destination) = (source_location.clone(), mount.get_location(&root));
+            let item = Move { source, destination, time: Timestamp::now(), is_saved: false };
             if options.is_rename {
-                mount.vault.record_move(source_location.clone(), mount.get_location(&root)).await?;
+                mount.vault.record_move(&item).await?;
             }
-            Ok(Some(report))
+            Ok(Some((report, item)))
         };
         let result = self.route(&destination.parent().unwrap_or_default(), None, copy_tree).await;
-        let Some(mut report) = result.map_err(|error| from.convert_replacement(error))? else { return Ok(None) };
+        let Some((mut report, item)) = result.map_err(|error| from.convert_replacement(error))? else {
+            return Ok(None);
+        };
         if options.is_rename {
-            report.kept = remove_versions(from, source, tree).await.map_err(|error| from.to_outer_error(error))?;
+            let result = remove_versions(from, source, tree, Some(item.time)).await;
+            report.kept = result.map_err(|error| from.to_outer_error(error))?;
+            // The source's log may be unreadable later, and no edit may enter a shared folder on a guess.
+            if item.source.share.is_some() && item.destination.share.is_some() && report.kept.is_empty() {
+                from.vault.record_move(&Move { is_saved: true, ..item }).await?;
+            }
             if let Some(hooks) = from.vault.0.removal_hooks.get() {
                 hooks.finish_rename(&from.vault, &from.to_inner_path(source)).await;
             }
@@ -220,22 +231,29 @@ impl Namespace {
         Ok(Some(report))
     }
 
-    /// Returns the current tree `source`, which is empty if that does not exist, and its bucket.
-    async fn capture_source(&self, source: &VaultPath, is_removed: bool) -> Result<(Tree, Mount)> {
+    /// Returns the current tree `source`, which is empty if that does not exist, and its bucket. If it `is_removed`, its edits
+    /// wait until the last result is dropped.
+    async fn capture_source(
+        &self,
+        source: &VaultPath,
+        is_removed: bool,
+    ) -> Result<(Tree, Mount, Option<FlushSuspension>)> {
         let capture_source = |mount: Mount| async move {
             let root = mount.to_inner_path(source);
             mount.vault.refresh().await?;
+            let mut suspension = None;
             if is_removed {
                 mount.check_write_access()?;
                 mount.vault.prepare_removal(&root, false).await?;
+                suspension = Some(mount.vault.suspend_flushes(&root).await);
             }
             mount.vault.check_detached(&root)?;
-            Ok((mount.vault.capture_tree(&root), mount))
+            Ok((mount.vault.capture_tree(&root), mount, suspension))
         };
-        let (mut tree, from) = self.route(source, None, capture_source).await?;
+        let (mut tree, from, suspension) = self.route(source, None, capture_source).await?;
         // The vault has the attributes of a folder's root.
         tree.extend(self.vault().capture_tree(source).into_iter().filter(|_| from.get_root() == *source));
-        Ok((tree, from))
+        Ok((tree, from, suspension))
     }
 
     /// Fills the empty directories that the copy of `source` has in place of its shared folders.
@@ -247,7 +265,7 @@ impl Namespace {
     ) -> Result<MoveReport> {
         for attachment in self.list_attachments(source).into_iter().filter(|attachment| attachment.path != *source) {
             let target = &attachment.path.rebase(source, destination)?;
-            let (tree, from) = &self.capture_source(&attachment.path, false).await?;
+            let (tree, from, _) = &self.capture_source(&attachment.path, false).await?;
             let copy_tree = |mount: Mount| async move {
                 let root = mount.to_inner_path(target);
                 let report = copy_into_mount(&mount, &root, &Tree::new(), from, tree, MoveOptions::default()).await?;
@@ -281,7 +299,7 @@ impl Namespace {
                 mount.vault.refresh().await?;
                 let (mut copied, root) = (mount.vault.capture_tree(&mount.to_inner_path(source)), mount.get_root());
                 copied.retain(|path, item| tree.get(path).is_some_and(|other| other.node == item.node));
-                remove_versions(&mount, source, &copied).await?;
+                remove_versions(&mount, source, &copied, None).await?;
                 let remaining = mount.vault.capture_tree(&source.strip_prefix(&root)).into_keys();
                 Ok(remaining.map(|path| path.add_prefix(source)).collect())
             };
@@ -309,12 +327,21 @@ async fn copy_into_mount(
     Ok(Some(MoveReport { version: mount.to_outer_number(number), path_count: tree.len(), kept: Vec::new(), conflicts }))
 }
 
-/// Removes the versions of `tree`, which is at the outer path `root` in `mount`. Returns the outer paths that stay.
-async fn remove_versions(mount: &Mount, root: &VaultPath, tree: &Tree) -> Result<Vec<VaultPath>> {
+/// Removes the versions of `tree`, which is at the outer path `root` in `mount`. Returns the outer paths that stay. See
+/// [`CommitOptions::time`].
+async fn remove_versions(
+    mount: &Mount,
+    root: &VaultPath,
+    tree: &Tree,
+    time: Option<Timestamp>,
+) -> Result<Vec<VaultPath>> {
     let paths = Vec::from_iter(tree.iter().rev().map(|(path, item)| (path.add_prefix(root), item.version)));
     let to_removal = |(path, base): &(VaultPath, u64)| Change::Remove { path: mount.to_inner_path(path), base: *base };
     let changes = paths.iter().map(to_removal).collect();
-    let (commit, mut kept) = (mount.vault.commit_changes(Vec::new(), changes, Default::default()).await?, Vec::new());
+    let (commit, mut kept) = (
+        mount.vault.commit_changes(Vec::new(), changes, CommitOptions { time, ..Default::default() }).await?,
+        Vec::new(),
+    );
     for ((path, _), outcome) in paths.into_iter().zip(commit.outcomes).rev() {
         kept.extend(matches!(outcome, Outcome::Outdated).then_some(path));
         outcome.into_result()?;

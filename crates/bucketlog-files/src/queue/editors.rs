@@ -5,12 +5,12 @@ use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::random::generate_u64;
-use bucketlog_proof::{PublicKey, decode, encode};
+use bucketlog_proof::{BucketId, PublicKey, decode, encode};
 use bucketlog_state::{Durability, StateError};
 use bytes::Bytes;
 
 use super::{Queue, QueuedEdit};
-use crate::catalog::PathRemoval;
+use crate::catalog::{Anchor, PathRemoval};
 use crate::error::{FileError, Result};
 use crate::{ContentId, Location, Timestamp};
 
@@ -25,6 +25,8 @@ pub(crate) struct EditorState {
     /// The number of times that a flush has stored it.
     pub revision: u64,
     pub location: Location,
+    /// The bucket in whose log `location` was found, and its anchor there. An import may have rolled that version back.
+    pub anchor: Option<(BucketId, Option<Anchor>)>,
     /// The contents that the editor opened or saved last.
     pub base: Option<ContentId>,
     /// True if `base` was only queued when the editor opened it, so the first version with those contents is its file.
@@ -44,15 +46,16 @@ pub(crate) struct EditorState {
     pub removal: Option<PathRemoval>,
 }
 
-/// This device's rename of a tree into another bucket, which no log links. It counts once the source is removed.
-#[derive(BorshSerialize, BorshDeserialize)]
+/// This device's rename of a tree into another bucket, which no log links. It counts once its record has removed the source.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Move {
     /// The tree's root, at the state that was copied.
     pub source: Location,
     pub destination: Location,
-    /// When it was stored.
-    #[borsh(skip)]
+    /// The [`crate::Version::time`] of the removal, which identifies its record.
     pub time: Timestamp,
+    /// True if the device has seen that record saved.
+    pub is_saved: bool,
 }
 
 impl Queue {
@@ -97,7 +100,7 @@ impl Queue {
     pub async fn load_moves(&self) -> Result<Vec<Move>> {
         let mut moves = Vec::new();
         for (_, value) in self.store.read_values(&self.get_move_prefix()).await? {
-            moves.extend(self.decrypt_value::<Move>(value.map(Some))?.map(|(time, item)| Move { time, ..item }));
+            moves.extend(self.decrypt_value::<Move>(value.map(Some))?.map(|(_, item)| item));
         }
         moves.sort_by_key(|item| (item.source.version, std::cmp::Reverse(item.time)));
         Ok(moves)

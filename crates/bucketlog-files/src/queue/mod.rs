@@ -21,6 +21,7 @@ use tokio::sync::watch;
 pub(super) use self::editors::{EditorState, Move};
 use super::contents::compute_content_id;
 use super::error::{FileError, Result};
+use super::namespace::WeakNamespace;
 use super::record::hash_chunk;
 use super::vault::Shared;
 use super::{Attachment, ContentId, EditId, Namespace, Timestamp, VaultOptions, VaultPath};
@@ -59,6 +60,7 @@ pub(super) struct ShareScope {
     pub parent: Weak<Shared>,
     /// True if the user owns the folder.
     pub is_own: bool,
+    pub namespace: WeakNamespace,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -130,7 +132,7 @@ impl Queue {
     pub fn select_share(&self, namespace: &Namespace, attachment: &Attachment) -> Self {
         let (id, path) = (attachment.share.get_id(), attachment.path.clone());
         let (parent, is_own) = (Arc::downgrade(&namespace.vault().0), namespace.is_own(attachment));
-        Self { scope: Some(ShareScope { id, path, parent, is_own }), ..self.clone() }
+        Self { scope: Some(ShareScope { id, path, parent, is_own, namespace: namespace.downgrade() }), ..self.clone() }
     }
 
     /// Adds `edit` durably after all queued edits of its path, in place of the earlier one of its editor.

@@ -201,7 +201,7 @@ impl Pass {
         index.extend(renames);
         let root = self.trees.lock().state.tree.compared_root.clone();
         let mut id = self.vault.lock_next_edit(&root).await;
-        let options = CommitOptions { id: Some(*id), version_edit: None, is_atomic };
+        let options = CommitOptions { id: Some(*id), is_atomic, ..CommitOptions::default() };
         id.index += (changes.len().saturating_sub(1) / MAX_RECORD_CHANGES) as u64;
         // A new time is no edit, and any later version outdates it.
         let is_edit = |change: &Change| match change {

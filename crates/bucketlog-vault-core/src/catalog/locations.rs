@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::BucketId;
 
-use super::{Catalog, Share};
-use crate::VaultPath;
+use super::{Catalog, ContentId, NodeSummary, Share, VersionState};
+use crate::{Content, VaultPath};
 
 /// A file or directory at one point of one bucket's log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,7 +44,28 @@ pub struct PathRemoval {
     pub number: u64,
 }
 
+/// The version from which [`Catalog::follow_path`] follows a [`Location`]: that of its file, or of its nearest ancestor.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Anchor {
+    path: VaultPath,
+    node: NodeSummary,
+}
+
 impl Catalog {
+    /// Returns `None` if only the root existed at `location`. After a rollback, another log has another result for the same
+    /// `location`. It needs the history, unless that version is current.
+    pub fn find_anchor(&self, location: &Location) -> Option<Anchor> {
+        let skipped_count = usize::from(location.presence != Presence::Stored);
+        location.path.list_ancestors().skip(skipped_count).find_map(|path| {
+            let last = self.get_versions(&path).last().filter(|last| last.number <= location.version);
+            let node = match last.map(|last| &last.state) {
+                Some(VersionState::Stored(node)) => node.to_summary(),
+                _ => self.list_summaries(&path).into_iter().rfind(|summary| summary.number <= location.version)?.node?,
+            };
+            Some(Anchor { path, node })
+        })
+    }
+
     /// Applies the renames, removals and attachments after `location.version` to a `location` in this bucket. It needs
     /// the history, unless [`Self::is_unmoved`].
     ///
@@ -79,8 +100,19 @@ impl Catalog {
                 Presence::Stored => path.clone(),
                 _ => path.list_ancestors().skip(1).find(is_present).unwrap_or_default(),
             };
-            let mut transitions = self.list_transitions(&anchor).into_iter().filter(|(number, _)| *number <= end);
-            let removal = transitions.find(|(number, exists)| number > version && !exists).map(|(number, _)| number);
+            let find_rename =
+                |number: u64| self.find_next_rename(&anchor, number - 1).filter(|item| item.1.number == number);
+            // An editor may save a file by renaming another one to it.
+            let is_replacement = |number: u64| {
+                let is_file = |id: ContentId| id != Content::Directory.compute_id();
+                *presence == Presence::Stored
+                    && self.find_content_id(&anchor, number).is_some_and(is_file)
+                    && self.find_removed_content_id(&anchor, number).is_some_and(is_file)
+                    && find_rename(number).is_none()
+            };
+            let removals = self.list_transitions(&anchor).into_iter().filter(|(_, exists)| !exists);
+            let mut numbers = removals.map(|(number, _)| number).filter(|number| number > version && *number <= end);
+            let removal = numbers.find(|number| !is_replacement(*number));
             let entries = origins.iter().filter(|origin| {
                 *presence != Presence::Removed
                     && anchor.is_within(origin.path)
@@ -93,8 +125,7 @@ impl Catalog {
                 return (Location { share: Some(origin.id), path, version: 0, ..location }, None);
             }
             let Some(removal) = removal else { return (location, path_removal) };
-            let rename = self.find_next_rename(&anchor, removal - 1).filter(|(_, rename)| rename.number == removal);
-            match rename.and_then(|(destination, _)| path.rebase(&anchor, &destination).ok()) {
+            match find_rename(removal).and_then(|(destination, _)| path.rebase(&anchor, &destination).ok()) {
                 Some(path) => location.path = path,
                 None if *presence == Presence::Removed => {}
                 None => {

@@ -7,6 +7,7 @@ mod chunks;
 mod edits;
 mod history;
 mod locations;
+mod overwrites;
 mod recovery;
 mod renames;
 mod replay;
@@ -23,7 +24,8 @@ pub use self::attachments::{Attachment, AttachmentChange, Attachments, MAX_SHARE
 pub use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
 pub use self::edits::{AppliedEdit, EditTable};
 pub use self::history::{History, ShareChanges};
-pub use self::locations::{Location, PathRemoval, Presence};
+pub use self::locations::{Anchor, Location, PathRemoval, Presence};
+pub use self::overwrites::Overwrite;
 use self::renames::Rename;
 pub use self::replay::{RecordOrigin, RecordOutcome};
 pub use self::summary::{ContentId, NodeSummary, VersionSummary};

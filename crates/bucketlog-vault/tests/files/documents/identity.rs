@@ -548,11 +548,7 @@ async fn edit_fails_if_its_file_leaves_the_shared_folder_after_a_member_has_remo
 #[tokio::test]
 async fn edit_is_saved_after_another_device_has_replaced_its_shared_file() {
     let (_, [laptop, phone], member, mut document) = open_shared_note().await;
-    let source_version = phone.write_text("trip/temporary", "replaced").await;
-    let [source, destination] = ["trip/temporary", "trip/note"].map(parse_path);
-    let destination_version = Some(phone.get_item(&destination).unwrap().version);
-    let conditions = MoveConditions { source_version, destination_version, is_strict: false };
-    phone.rename_tree_if(&source, &destination, conditions).await.unwrap().unwrap();
+    replace_file(&phone, "trip/note", "replaced").await;
     save_text(&laptop, &mut document, "second").await;
     let files = member.read_files().await;
     assert!(files.len() == 2 && files[0] == "trip/note=second" && files[1].ends_with("=replaced"), "{files:?}");
@@ -782,4 +778,151 @@ async fn document_created_before_its_shared_folder_is_open_fails_after_a_collect
     };
     phone.run_in_share(&phone.find_attachment(&parse_path("trip")).unwrap(), collect_garbage).await.unwrap();
     assert_edit_refused([&laptop, &phone], &mut document, "trip/drafts/note").await;
+}
+
+/// Saves `text` as many editors do, by renaming a temporary file to `path`.
+async fn replace_file(device: &UserDevice, path: &str, text: &str) {
+    let temporary = format!("{path}.tmp");
+    let (source_version, destination) = (device.write_text(&temporary, text).await, parse_path(path));
+    let destination_version = Some(device.get_item(&destination).unwrap().version);
+    let conditions = MoveConditions { source_version, destination_version, is_strict: false };
+    device.rename_tree_if(&parse_path(&temporary), &destination, conditions).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn edit_follows_its_file_after_a_save_through_a_temporary_file() {
+    for (source, destination) in [("trip/note", "note"), ("template", "renamed"), ("work/plan", "work/plan")] {
+        let (_, [laptop, phone], member, _) = open_shared_note().await;
+        phone.write_text("work/plan", "first").await;
+        let mut document = open_document(&laptop, source).await;
+        replace_file(&phone, source, "replaced").await;
+        match source == destination {
+            true => _ = phone.share_with("work", &member, "work").await,
+            false => _ = laptop.rename_path(source, destination).await,
+        }
+        save_text(&laptop, &mut document, "edited").await;
+        let mut files = phone.read_files().await;
+        files.retain(|file| file.ends_with("=edited"));
+        assert_eq!(files, [format!("{destination}=edited")]);
+    }
+}
+
+#[tokio::test]
+async fn edit_fails_after_a_move_to_a_folder_that_has_ended() {
+    let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+    member.create_directory(&parse_path("legal")).await.unwrap();
+    member.share_with("legal", &phone, "legal").await;
+    phone.rename_path("trip/note", "legal/note").await;
+    phone.remove_tree(&parse_path("legal")).await.unwrap();
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+}
+
+#[tokio::test]
+async fn edit_fails_after_sync_has_moved_its_file_out_and_stored_another_at_its_path() {
+    let scripts = [("mv trip/note diary", true), ("mv trip/note club", true), ("mv trip/note .; echo >> note", true)];
+    for (script, is_moved) in scripts.into_iter().chain([("echo other > other", false)]) {
+        let (owner, [laptop, phone], member, mut document) = open_shared_note().await;
+        phone.create_directory(&parse_path("club")).await.unwrap();
+        phone.share_with("club", &owner.network.create_user().open_device().await, "club").await;
+        let mut session =
+            NamespaceSyncSession::new(&phone, &phone.device.get_path("local"), &VaultPath::default(), false);
+        session.run_sync().await.unwrap().into_result().unwrap();
+        phone.device.run_script(&format!("cd local; {script}; printf placeholder > trip/note"));
+        session.run_sync().await.unwrap().into_result().unwrap();
+        if is_moved {
+            assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+        } else {
+            save_text(&laptop, &mut document, "second").await;
+            let files = member.read_files().await;
+            assert!(files.len() == 2 && files[0] == "trip/note=second", "{files:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn edit_follows_no_move_that_has_failed_or_was_rolled_back() {
+    for is_rolled_back in [false, true] {
+        let (mut owner, [mut laptop, _], member, _) = open_shared_note().await;
+        laptop.write_text("draft", "private").await;
+        let (archive, [source, destination]) = (owner.bucket.copy_bucket(), ["draft", "trip/draft"].map(parse_path));
+        for append_count in 0.. {
+            laptop.device.log.fail_after(if is_rolled_back { usize::MAX } else { append_count });
+            let result = laptop.rename_tree(&source, &destination).await;
+            laptop.device.log.resume();
+            if member.remove_tree(&destination).await.is_ok() {
+                assert_eq!(result.is_ok(), is_rolled_back);
+                break;
+            }
+        }
+        if is_rolled_back {
+            owner.bucket = archive;
+            laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+        }
+        let mut document = open_document(&laptop, "draft").await;
+        laptop.rename_path("draft", "diary").await;
+        save_text(&laptop, &mut document, "secret").await;
+        assert_eq!(laptop.read_files().await, ["diary=secret", "template=first", "trip/note=first"]);
+    }
+}
+
+#[tokio::test]
+async fn edit_of_a_file_that_a_rollback_has_dropped_follows_no_other_file() {
+    for (name, write_count, is_shared) in itertools::iproduct!(["note", "new"], [0, 8], [true, false]) {
+        let (mut owner, [laptop, _], member) = create_devices().await;
+        laptop.write_text("project/note", "public").await;
+        let (archive, path) = (owner.bucket.copy_bucket(), format!("project/{name}"));
+        laptop.rename_path("project", "old").await;
+        laptop.write_text("project/note", "private").await;
+        let mut document = open_document(&laptop, &path).await;
+        owner.bucket = archive;
+        let laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+        for _ in 0..write_count {
+            laptop.write_text("other", "other").await;
+        }
+        if is_shared {
+            laptop.share_with("project", &member, "project").await;
+            document.queue_contents("secret").await.unwrap();
+            let error = laptop.flush_queue().await.unwrap().remove(0).result.unwrap_err();
+            assert!(error.to_string().contains("outside the shared folder"), "{error}");
+            assert_eq!(member.read_files().await, ["project/note=public"]);
+        } else {
+            // After its first save, the editor has a file in this log.
+            save_text(&laptop, &mut document, "second").await;
+            laptop.rename_path(&path, "renamed").await;
+            save_text(&laptop, &mut document, "third").await;
+            assert_eq!(laptop.read_text("renamed", None).await.unwrap(), "third");
+        }
+    }
+}
+
+#[tokio::test]
+async fn edit_follows_its_file_into_a_later_share_after_an_import() {
+    let (mut owner, [laptop, _], member) = create_devices().await;
+    laptop.write_text("project/note", "first").await;
+    let mut documents = [open_document(&laptop, "project/note").await, open_document(&laptop, "project/new").await];
+    laptop.collect_garbage(&GarbageOptions::default()).await.unwrap();
+    owner.bucket = owner.bucket.copy_bucket();
+    let laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+    laptop.share_with("project", &member, "project").await;
+    for document in &mut documents {
+        save_text(&laptop, document, "second").await;
+    }
+    assert_eq!(member.read_files().await, ["project/new=second", "project/note=second"]);
+}
+
+#[tokio::test]
+async fn edit_during_a_move_by_its_own_process_waits_and_follows() {
+    let (_, [laptop, _], member, mut document) = open_shared_note().await;
+    let (source, destination) = (parse_path("trip/note"), parse_path("note"));
+    let save_edit = async {
+        document.queue_contents("secret").await.unwrap();
+        // Only the move's append waits.
+        laptop.device.log.control.send_modify(|control| control.allowed_append_count = None);
+        laptop.flush_queue().await.unwrap();
+    };
+    let (report, _) = interleave(&laptop, 0, laptop.rename_tree(&source, &destination), save_edit).await;
+    assert_eq!(report.unwrap().kept, []);
+    flush_all(&laptop).await;
+    assert_eq!(laptop.read_files().await, ["note=secret", "template=first"]);
+    assert_eq!(restore_versions(&member, "trip/note").await, ["first"]);
 }
