@@ -7,7 +7,7 @@ Status: fixed. Rank 1. It was found by reading, during the design of [the checks
 **Cause.** `rm` deleted the bucket before it appended anything to the vault, so nothing ordered it with the move.
 
 **Fix.** `rm` first replaces the folder by an empty directory, in a record that expires unless it is the next entry. It fails if the folder has moved. The 16th attempt has no condition, and attaches a moved
-folder again. The directory stays until the bucket is deleted, and makes a repeated `rm` continue there. A `mv` whose folder was removed meanwhile fails.
+folder again. The directory's version stays until the bucket is deleted, and makes [any later `rm`](repeated-rm-leaves-folder-to-members.md) continue there. A `mv` whose folder was removed meanwhile fails.
 
 **Cost.** One more record and one more request to the ledger. After an interruption, the owner sees an empty directory while the members keep the folder, until `rm` is repeated. A folder that the 16th attempt
 attaches again gets new version numbers.

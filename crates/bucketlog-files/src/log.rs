@@ -13,7 +13,7 @@ use futures::future::{self, BoxFuture, FutureExt, TryFutureExt};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 
 use super::record::hash_chunk;
-use super::{Author, StoredEntry};
+use super::{Author, StoredEntry, Timestamp};
 
 /// A fresh checkpoint of a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,6 +117,11 @@ pub trait EntryLog: Send + Sync + 'static {
         future::ok(None).boxed()
     }
 
+    /// Returns the writer's clock in the header of the entry `sequence`, unless an import or a collapse has dropped it.
+    fn fetch_write_time(&self, _sequence: u64) -> BoxFuture<'_, Result<Option<Timestamp>, Error>> {
+        future::ok(None).boxed()
+    }
+
     /// Returns once the entry `sequence` exists.
     fn wait_for_entry(&self, sequence: u64) -> BoxFuture<'_, Result<(), Error>>;
 
@@ -163,6 +168,15 @@ pub trait EntryLog: Send + Sync + 'static {
 }
 
 impl EntryLog for Bucket {
+    fn fetch_write_time(&self, sequence: u64) -> BoxFuture<'_, Result<Option<Timestamp>, Error>> {
+        // An imported entry has its sequence number as its time.
+        let get_time = move |header: EntryHeader| {
+            let time_us = Some(header.write_id.get_time_us()).filter(|time_us| *time_us > sequence)?;
+            Some(Timestamp { seconds: (time_us / 1_000_000) as i64, nanoseconds: (time_us % 1_000_000) as u32 * 1000 })
+        };
+        self.read_header_or_zeros(sequence).map_ok(get_time).boxed()
+    }
+
     fn fetch_archive_size(&self) -> BoxFuture<'_, Result<Option<u64>, Error>> {
         Bucket::fetch_archive_size(self).boxed()
     }

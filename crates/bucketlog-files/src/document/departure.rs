@@ -5,10 +5,12 @@
 
 use std::collections::BTreeMap;
 
+use super::resolution::UNKNOWN_VERSION;
 use crate::catalog::{Overwrite, PathRemoval};
 use crate::error::{FileError, Result};
 use crate::log::read_entry;
-use crate::{Author, Location, Presence, Vault, VaultPath};
+use crate::queue::EditorState;
+use crate::{Author, Location, Presence, Timestamp, Vault, VaultPath};
 
 /// The user who has appended an entry of a shared folder.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,17 +22,20 @@ enum EntryUser {
 }
 
 impl Vault {
-    /// Returns true if the user may have taken the file `path` out of this shared folder, at `removal` or later, and has not
+    /// Returns true if the user may have taken the file of `state` out of this shared folder, at `removal` or later, and has not
     /// written it back since.
-    pub(super) async fn is_possible_departure(&self, path: &VaultPath, removal: &PathRemoval) -> Result<bool> {
+    pub(super) async fn is_possible_departure(&self, state: &EditorState, removal: &PathRemoval) -> Result<bool> {
         let scope = self.0.get_queue()?.scope.as_ref();
         let Some(scope) = scope.filter(|scope| Some(scope.id) == removal.location.share) else { return Ok(false) };
         self.refresh_history().await?;
         let (mut numbers, restoration) = {
             let catalog = &self.0.state.read().catalog;
-            let numbers = [path, &removal.root].map(|path| catalog.list_removals(path, removal.number));
+            let numbers = [&state.location.path, &removal.root].map(|path| catalog.list_removals(path, removal.number));
             (&numbers[0] | &numbers[1], catalog.find_restoration(removal))
         };
+        if removal.location.version == UNKNOWN_VERSION && self.precedes_time(removal.number, state.open_time).await? {
+            numbers.remove(&removal.number);
+        }
         if let Some(number) = restoration
             && self.fetch_entry_user(number, scope.is_own).await? == EntryUser::Own
         {
@@ -68,6 +73,16 @@ impl Vault {
         let namespace = scope.namespace.upgrade().ok_or_else(report_closure)?;
         let nodes = Vec::from_iter(summaries.into_iter().filter_map(|summary| summary.node));
         namespace.has_possible_copy(scope.id, (&location.path, &nodes), &overwrites).await
+    }
+
+    /// Returns true if the record `number`, or a later one, is dated before `time`. It needs the history.
+    async fn precedes_time(&self, number: u64, time: Timestamp) -> Result<bool> {
+        let has_later_version = {
+            let catalog = &self.0.state.read().catalog;
+            let mut versions = catalog.walk_tree(&VaultPath::default()).flat_map(|(_, versions)| versions);
+            versions.any(|version| version.number >= number && version.time < time)
+        };
+        Ok(has_later_version || self.0.log.fetch_write_time(number).await?.is_some_and(|written| written < time))
     }
 
     /// `is_owner` is true if the user owns the folder.

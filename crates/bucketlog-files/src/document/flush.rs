@@ -251,7 +251,7 @@ impl Vault {
         }
         let base = self.0.find_base(edit, &state);
         let has_left = match &state.removal {
-            Some(removal) => self.is_possible_departure(path, removal).boxed().await?,
+            Some(removal) => self.is_possible_departure(&state, removal).boxed().await?,
             None => base.is_none() && self.is_possible_substitution(&state.location).boxed().await?,
         };
         if has_left {
@@ -279,7 +279,7 @@ impl Vault {
         let find_removal =
             || self.0.state.read().catalog.trace_path(&state.location, number.saturating_sub(1), |_| false).1;
         let Some(removal) = self.0.get_share().and_then(|_| find_removal()) else { return Ok(()) };
-        if !self.is_possible_departure(&state.location.path, &removal).await? {
+        if !self.is_possible_departure(state, &removal).await? {
             return Ok(());
         }
         while let Some(mut state) = self.relocate_editor(edit).await? {

@@ -111,6 +111,20 @@ impl Namespace {
         Ok(())
     }
 
+    /// Returns true if one of the buckets of the user's own `share` is not deleted.
+    pub(super) async fn has_open_bucket(&self, share: &Share) -> Result<bool> {
+        if let ShareSource::Host(host) = &self.0.source {
+            return Ok(host.open_log(&share.access).is_some());
+        }
+        for index in self.list_bucket_indexes(share).await? {
+            let bucket = bucketlog_proof::BucketId::derive(&self.get_identity(), index);
+            if !self.get_client()?.get_agreement(bucket).await?.is_closed {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the indexes of the buckets that the ledger has for the user's own `share`.
     pub(super) async fn list_bucket_indexes(&self, share: &Share) -> Result<Range<u32>> {
         let first_index = get_first_index(share.access.bucket_index);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bucketlog_proof::BucketId;
+use itertools::Itertools;
 
 use super::creation::MAX_ATTEMPTS;
 use super::reads::allow_absence;
@@ -60,6 +61,10 @@ impl Namespace {
             allow_absence(mount.vault.collect_garbage(&GarbageOptions { path, ..options.clone() }).await)
         };
         self.vault().refresh().await?;
+        // It may discard the version that shows an interrupted deletion.
+        if options.keep_count.is_some() {
+            Box::pin(self.finish_share_deletions(&[])).await?;
+        }
         let (enclosing, mut reports, mut first_error) = (self.find_attachment(path), Vec::new(), None);
         let own = self.list_attachments(path).into_iter().filter(|attachment| self.is_own(attachment));
         let mut attachments = Vec::new();
@@ -116,6 +121,9 @@ impl Namespace {
             } else if version.is_some() && version != vault.get_item(path).map(|item| item.version) {
                 return Ok(None);
             }
+            if self.has_former_directory(path) {
+                Box::pin(self.finish_share_deletions(&[])).await?;
+            }
             let is_emptied = |attachment: &Attachment| self.is_own(attachment) && attachment.number.is_some();
             let (own, detached): (Vec<_>, Vec<_>) = self.list_removed_shares(path)?.into_iter().partition(is_emptied);
             for attachment in detached.iter().filter(|attachment| attachment.number.is_some()) {
@@ -155,9 +163,7 @@ impl Namespace {
         for attachment in &attached {
             vault.discard_queued_tree(&attachment.path).await?;
         }
-        for attachment in self.list_undeleted_shares(path, &attached) {
-            self.delete_buckets(&attachment.share).await?;
-        }
+        self.finish_share_deletions(&attached).await?;
         if !attached.is_empty() {
             removal = vault.prepare_removal(path, true).await?;
         }
@@ -218,14 +224,52 @@ impl Namespace {
         Err(FileError::ChangingFolder { path: first.path.clone() })
     }
 
-    /// Lists the user's folders that the vault no longer has, and that are among `detached` or whose directory in the tree
-    /// `root` shows that their deletion was interrupted. It needs the history.
-    fn list_undeleted_shares(&self, root: &VaultPath, detached: &[Attachment]) -> Vec<Attachment> {
-        let is_undeleted = |former: &Attachment| {
-            detached.iter().any(|other| other.share.get_id() == former.share.get_id())
-                || former.path.is_within(root) && self.vault().0.state.read().catalog.is_placeholder(&former.path)
+    /// Deletes the buckets of the user's folders among `detached`, and of those whose deletion was interrupted.
+    async fn finish_share_deletions(&self, detached: &[Attachment]) -> Result<()> {
+        let mut shares = self.list_unfinished_deletions().await?;
+        let is_detached = |item: &&Attachment| self.is_own(item) && self.find_share_attachment(&item.share).is_none();
+        shares.extend(detached.iter().filter(is_detached).cloned());
+        for attachment in shares.iter().unique_by(|attachment| attachment.share.get_id()) {
+            self.delete_buckets(&attachment.share).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the tree `root` has the directory of a folder whose deletion is running or was interrupted.
+    pub(super) async fn check_share_deletions(&self, root: &VaultPath) -> Result<()> {
+        if !self.has_former_directory(root) {
+            return Ok(());
+        }
+        for Attachment { share, path, .. } in self.list_unfinished_deletions().await? {
+            if path.is_within(root) && self.has_open_bucket(&share).await? {
+                return Err(FileError::InvalidInput(format!(
+                    "`bucketlog rm` has begun to delete the shared folder {path}; if it was interrupted, repeat it"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns true if the tree `root` has a directory at the last path of an own folder that the vault no longer has.
+    fn has_former_directory(&self, root: &VaultPath) -> bool {
+        let has_directory = |former: &Attachment| {
+            self.is_own(former) && former.path.is_within(root) && self.vault().get_item(&former.path).is_some()
         };
-        self.list_former_shares().into_values().filter(|former| self.is_own(former) && is_undeleted(former)).collect()
+        self.list_former_shares().values().any(has_directory)
+    }
+
+    /// Lists the user's folders that a deletion has detached without reaching its last record.
+    async fn list_unfinished_deletions(&self) -> Result<Vec<Attachment>> {
+        let mut shares = Vec::from_iter(self.list_former_shares().into_values().filter(|former| self.is_own(former)));
+        if !shares.is_empty() {
+            self.vault().refresh_history().await?;
+            let catalog = &self.vault().0.state.read().catalog;
+            shares.retain(|former| {
+                catalog.has_unfinished_deletion(former)
+                    && catalog.attachments.get_share(&former.share.get_id()).is_none()
+            });
+        }
+        Ok(shares)
     }
 
     /// Returns the last attachment of each share that the vault no longer has, by its ID.

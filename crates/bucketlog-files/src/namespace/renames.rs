@@ -94,6 +94,9 @@ impl Namespace {
             || [source, destination].map(|path| (self.find_attachment(path), self.list_attachments(path)));
         for _ in 0..MAX_ATTEMPTS {
             let log_size = self.vault().refresh().await?;
+            if is_rename {
+                Box::pin(self.check_share_deletions(source)).await?;
+            }
             let (attachments, tree) = (list_attachments(), self.vault().capture_tree(source));
             match Box::pin(self.transfer_tree(source, destination, options)).await {
                 // Another device has shared, moved or removed a folder, so the paths are in other buckets.

@@ -7,7 +7,7 @@ use bucketlog_proof::bucket_index::get_first_index;
 use bucketlog_proof::{BucketId, Digest, encode};
 
 use super::replay::IMPLICIT_DIRECTORY_MODE;
-use super::{Catalog, RecordOutcome, Version};
+use super::{Catalog, RecordOutcome, Version, VersionState};
 use crate::record::{decode_bucket_id, encode_bucket_id};
 use crate::{BucketAccess, Content, Node, VaultPath};
 
@@ -182,6 +182,17 @@ impl Catalog {
     pub fn is_placeholder(&self, path: &VaultPath) -> bool {
         let Some((version, node)) = self.get_current(path) else { return false };
         node.is_directory() && self.list_transitions(path).contains(&(version.write_number, false))
+    }
+
+    /// Returns true if a deletion has replaced the folder `former` by a directory, and has not discarded that version, wherever
+    /// the directory has gone since. It needs the history.
+    pub fn has_unfinished_deletion(&self, former: &Attachment) -> bool {
+        let is_detachment = |pair: &[Version]| {
+            (pair[0].number, &pair[0].state) == (pair[1].number, &VersionState::Removed)
+                && Some(pair[1].number) > former.number
+                && pair[1].node().is_some_and(|node| node.is_directory())
+        };
+        self.get_versions(&former.path).windows(2).any(is_detachment)
     }
 
     /// Lists the origin of each current or former share that `is_own`. It needs the history.

@@ -382,6 +382,51 @@ async fn interrupted_deletion_of_a_folder_leaves_its_directory_and_can_be_repeat
 }
 
 #[tokio::test]
+async fn interrupted_deletion_of_a_folder_is_finished_wherever_its_directory_has_gone() {
+    for command in ["rename", "remove", "collect", "delete"] {
+        let (user, desktop, member) = create_users().await;
+        desktop.write_text("parent/trip/plan", "plan").await;
+        desktop.write_text("other", "other").await;
+        let attachment = desktop.share_with("parent/trip", &member, "trip").await;
+        desktop.device.log.fail_after(1);
+        desktop.delete_tree(&attachment.path).await.unwrap_err();
+        let (laptop, [parent, archive]) = (user.open_device().await, ["parent", "archive"].map(parse_path));
+        match command {
+            "rename" => {
+                let error = laptop.rename_tree(&parent, &archive).await.unwrap_err();
+                assert!(error.to_string().contains("has begun to delete"), "{error}");
+                // `sync` checks nothing.
+                laptop.vault().rename_tree(&parent, &archive).await.unwrap();
+                laptop.delete_tree(&parse_path("archive/trip")).await.unwrap();
+            }
+            "remove" => _ = laptop.remove_tree(&parent).await.unwrap(),
+            _ => {
+                laptop.vault().remove_tree(&parent).await.unwrap();
+                match command {
+                    "collect" => {
+                        let options = GarbageOptions { keep_count: Some(0), ..GarbageOptions::default() };
+                        laptop.collect_garbage(&options).await.unwrap();
+                    }
+                    _ => _ = laptop.delete_tree(&parse_path("other")).await.unwrap(),
+                }
+            }
+        }
+        assert_eq!(laptop.count_share_bytes(&attachment), None, "{command}");
+    }
+}
+
+#[tokio::test]
+async fn finished_deletion_of_a_folder_is_not_repeated() {
+    let (_, desktop, member) = create_users().await;
+    desktop.write_text("trip/plan", "plan").await;
+    let attachment = desktop.share_with("trip", &member, "trip").await;
+    desktop.delete_tree(&attachment.path).await.unwrap();
+    desktop.write_text("trip/new", "new").await;
+    assert!(!desktop.vault().0.state.read().catalog.has_unfinished_deletion(&attachment));
+    desktop.rename_path("trip", "journey").await;
+}
+
+#[tokio::test]
 async fn removal_of_a_parent_continues_after_an_unavailable_folder() {
     let (user, owner, member) = create_users().await;
     owner.write_text("parent/notes", "notes").await;

@@ -926,3 +926,16 @@ async fn edit_during_a_move_by_its_own_process_waits_and_follows() {
     assert_eq!(laptop.read_files().await, ["note=secret", "template=first"]);
     assert_eq!(restore_versions(&member, "trip/note").await, ["first"]);
 }
+
+#[tokio::test]
+async fn document_created_before_its_shared_folder_is_open_restores_a_directory_that_was_deleted_earlier() {
+    let (owner, [laptop, phone], member) = create_devices().await;
+    phone.write_text("trip/drafts/old", "old").await;
+    phone.share_with("trip", &member, "trip").await;
+    phone.delete_tree(&parse_path("trip/drafts")).await.unwrap();
+    phone.write_text("trip/later", "later").await;
+    let laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+    laptop.vault().refresh().await.unwrap();
+    save_text(&laptop, &mut laptop.create_document(&parse_path("trip/drafts/new")), "new").await;
+    assert_eq!(member.read_files().await, ["trip/drafts/new=new", "trip/later=later"]);
+}
