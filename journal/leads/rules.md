@@ -35,3 +35,5 @@ A model-run developer examined these. "By reading" means that nothing was run.
 | Lowering a plan cancels a lapsed receipt | Present, by reading, if the entry no longer fits. A later revocation or a later full quota cancels a receipt in the same way, which the rules state. |
 | A take-over resets the daily budget | Present, by reading. The successor is another account with its own statement, so that day can cost two budgets, once. |
 | Price moves ignore rejected renewals | Present, by reading. `/health` names each such bucket from 30 days before its end, and the guide names the remedy. |
+| A failing disk is slashed before it is declared | [Reproduced and fixed](../bugs/audit-slashes-provider-with-failing-disk.md). |
+| An audit's possession claim can delay a damaged disk's recovery | Not run with a large disk. A declaration of a loss ends the claim, and two other copies remain meanwhile. |

@@ -139,6 +139,17 @@ tests:
               summary: Over 90% of the offered capacity is reserved.
   - interval: 1m
     input_series:
+      - {series: 'bucketlog_ledger_untrusted_step_ms{job="bucketlog-nodes"}', values: '0+0x9 864000000+0x10'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: BucketlogLedgerClocksAhead}
+      - eval_time: 19m
+        alertname: BucketlogLedgerClocksAhead
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: critical}
+            exp_annotations:
+              summary: Most ledger clocks are far ahead of ledger time. If they are wrong, correct them before escrows pay for that time.
+  - interval: 1m
+    input_series:
       - {series: 'bucketlog_ledger_is_voter{job="bucketlog-nodes"}', values: '1+0x39 0+0x40'}
     alert_rule_test:
       - {eval_time: 39m, alertname: BucketlogLedgerNodeNotVoting}

@@ -106,6 +106,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The ledger node does not vote, so the ledger has less redundancy.
+      - alert: BucketlogLedgerClocksAhead
+        expr: bucketlog_ledger_untrusted_step_ms > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Most ledger clocks are far ahead of ledger time. If they are wrong, correct them before escrows pay for that time.
       - alert: BucketlogAccountJobFailing
         expr: bucketlog_account_failed_jobs > 0
         for: 30m

@@ -17,8 +17,9 @@ use super::recovery::update_period;
 use super::{Audits, submit_audit};
 use crate::session::Session;
 
-/// More lost entries than this within [`LOSS_WINDOW`] are declared as a damaged disk.
-const MAX_DECLARED_ENTRY_COUNT: usize = 32;
+/// More lost entries than this within [`LOSS_WINDOW`] are declared as a damaged disk. It must stay below 16: the ledger
+/// slashes a provider once challenges have found more damaged blobs than that, including those of earlier faults.
+const MAX_DECLARED_ENTRY_COUNT: usize = 12;
 const LOSS_WINDOW: Duration = Duration::from_mins(10);
 /// Each declaration costs a fee or a part of the allowance, so one that did not help is repeated ever more rarely.
 const DECLARATION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(15), Duration::from_hours(7 * 24));
