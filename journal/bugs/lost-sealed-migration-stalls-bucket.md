@@ -10,14 +10,10 @@ gives up the migration's request. No append was saved until the ledger's resumpt
 **Cause.** The resumption reuses the lost epoch number, and a sealed primary ignores it. It must: the lost records may have had an activation that only the new primaries read, and those may have saved writes since.
 
 **Fix.** The ledger no longer knows the destinations, but the old primaries do. A provider whose activation is overdue looks the bucket up. If the ledger resumes with a number that is already used, and the provider's feed is current,
-it tells the old primaries that it has never been active in the lost epoch. With that report from all three primaries of the lost target, an old primary co-signs the first checkpoint of an unused epoch.
-On two such signatures the ledger reopens its resumption with that number. It still chooses between that and a [restoration](lost-migration-strands-bucket.md), so only one of them is activated.
+it tells the old primaries that it has never been active in the lost epoch. With that report from all three primaries of the lost target, an old primary consents to resume in an unused epoch.
+On two such consents the ledger reopens its resumption with that number. It still chooses between that and a [restoration](lost-migration-strands-bucket.md), so only one of them is activated.
 
-**The same cause could fork a repair.** A first checkpoint does not name its primaries. If two old primaries were also in the lost target, their signatures for it activated the resumption with the reused number at once,
-although the lost epoch might have been active. The new test found this. Under version 5 of the rules, a resumption never has the number after the active epoch, which only a loss can give it.
-The ledger cannot recognize the reuse if it knows of an earlier, aborted attempt from the same epoch.
-
-**Wrong guesses.** A shorter timeout forks if the destinations are down for longer. Two reports do not suffice, because one may be a lie, and the liar and the third can co-sign. A destination that retired with its report would ignore a later restoration.
+**Wrong guesses.** The first version took two signatures of the unused epoch as the consent, which [could fork](resumption-after-ledger-loss-forks-bucket.md). A shorter timeout forks if the destinations are down for longer. Two reports do not suffice, because one may be a lie, and the liar and the third can co-sign. A destination that retired with its report would ignore a later restoration.
 
 **Cost.** One link message, and one lookup for each retry of an activation that is over 4 s late. The bucket still waits for the 24 hours while a destination is down or has lost its disk, now also after a lost repair.
 

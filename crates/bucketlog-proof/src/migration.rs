@@ -163,6 +163,9 @@ pub enum MigrationStep {
         first_checkpoint: Box<SignedCheckpoint>,
         time_ms: u64,
     },
+    /// The sender, a primary of the sealed `source_epoch`, knows that no epoch which the ledger has lost has saved a write.
+    /// It is ready to resume in `epoch`, which follows the lost ones.
+    Resume { bucket: BucketId, source_epoch: u32, epoch: u32 },
 }
 
 impl MigrationStep {
@@ -171,6 +174,7 @@ impl MigrationStep {
             Self::PostSeal(signed) | Self::Activate { seal: signed, .. } | Self::ProveSize(signed) => {
                 signed.checkpoint.bucket
             }
+            Self::Resume { bucket, .. } => *bucket,
             Self::ReportActivation { target, .. } => target.bucket,
             Self::Confirm { bucket, .. } | Self::Decline { bucket, .. } | Self::ReportUsage { bucket, .. } => *bucket,
         }

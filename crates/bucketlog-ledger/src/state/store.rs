@@ -84,6 +84,7 @@ pub(crate) enum TableId {
     Custody = 42,
     Memberships = 43,
     ReportedActivations = 44,
+    LossesBeforeOpenings = 45,
     IncarnationDeclarations = 140,
     BucketClaims = 141,
     Deadlines = 20,

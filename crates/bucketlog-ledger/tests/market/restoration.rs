@@ -116,3 +116,77 @@ fn reports_restore_no_activation_without_a_loss_or_from_before_the_bucket_or_wit
         }
     }
 }
+
+/// Submits the first checkpoint of `epoch` that providers 1 and 2 have signed, twice. Returns the active epoch.
+fn repeat_activation(harness: &mut Harness, epoch: u32) -> u32 {
+    let seal = create_seal(&harness.get_entry(0).record);
+    let first_checkpoint = label_checkpoint(seal.checkpoint.to_successor(epoch).unwrap(), [1, 2].map(get_provider));
+    let step = MigrationStep::Activate { seal, first_checkpoint };
+    (0..2).for_each(|_| harness.report_step(get_provider(2), step.clone()));
+    harness.get_entry(0).record.epoch
+}
+
+#[test]
+fn bucket_that_was_sealed_before_a_loss_resumes_only_with_the_consent_of_two_primaries() {
+    for knows_cancellation in [false, true] {
+        let mut harness = Harness::with_bucket();
+        if knows_cancellation {
+            harness.request_migration(1, Some([3, 4, 5])).unwrap();
+            harness.request_migration(1, None).unwrap();
+        }
+        accept_loss(&mut harness);
+        assert_eq!(repeat_activation(&mut harness, 2), 0);
+        for (sender_index, source_epoch, epoch) in [(1, 0, 3), (1, 0, 3), (3, 0, 3), (2, 1, 3), (2, 0, 4)] {
+            let step = MigrationStep::Resume { bucket: get_bucket_id(0), source_epoch, epoch };
+            harness.report_step(get_provider(sender_index), step);
+            assert_eq!([2, 3, 4].map(|epoch| repeat_activation(&mut harness, epoch)), [0; 3]);
+        }
+        harness.report_step(
+            get_provider(0),
+            MigrationStep::Resume { bucket: get_bucket_id(0), source_epoch: 0, epoch: 3 },
+        );
+        assert_eq!([2, 3].map(|epoch| repeat_activation(&mut harness, epoch)), [0, 3]);
+    }
+}
+
+#[test]
+fn sealed_migration_awaits_its_destinations_only_if_it_was_open_at_a_loss() {
+    for is_open_at_loss in [true, false] {
+        let mut harness = Harness::with_bucket();
+        accept_loss(&mut harness);
+        harness.run_heartbeats(20_000, &[]);
+        harness.request_migration(1, Some([3, 4, 5])).unwrap();
+        if is_open_at_loss {
+            accept_loss(&mut harness);
+        }
+        let seal = create_seal(&harness.get_entry(0).record);
+        harness.report_step(get_provider(0), MigrationStep::PostSeal(seal));
+        harness.run_heartbeats(120_000, &[3, 4, 5]);
+        assert_eq!(repeat_activation(&mut harness, 2), if is_open_at_loss { 0 } else { 2 });
+        if is_open_at_loss {
+            assert_eq!(harness.activate_target(0).primaries, get_primaries([3, 4, 5]));
+        }
+    }
+}
+
+#[test]
+fn repair_opens_only_once_the_primaries_have_had_time_to_post_their_seals_after_a_loss() {
+    let mut harness = Harness::with_bucket();
+    accept_loss(&mut harness);
+    harness.start_exit(0);
+    harness.run_heartbeats(10_000, &[]);
+    assert_eq!(harness.get_entry(0).migration.target, None);
+    harness.run_heartbeats(20_000, &[]);
+    assert!(harness.get_entry(0).migration.target.is_some());
+}
+
+/// An expected failure. Providers 1 and 2 have signed for a lost epoch 1 with provider 3, which may have saved writes.
+#[test]
+#[should_panic(expected = "another set has replaced the lost epoch")]
+fn migration_that_opens_before_a_lost_seal_is_posted_is_not_activated() {
+    let mut harness = Harness::with_bucket();
+    accept_loss(&mut harness);
+    harness.run_heartbeats(20_000, &[]);
+    harness.request_migration(1, Some([4, 1, 2])).unwrap();
+    assert_eq!(repeat_activation(&mut harness, 1), 0, "another set has replaced the lost epoch");
+}

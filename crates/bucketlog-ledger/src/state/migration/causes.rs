@@ -51,7 +51,7 @@ impl<S: Store> View<'_, S> {
             Cause::Manager(_) => EpochCause::ManagerMigration,
             Cause::Restoration => return Ok(None),
             Cause::PlanReduction => EpochCause::PlanReduction,
-            Cause::Resumption => EpochCause::Resumption,
+            Cause::Resumption | Cause::UnconfirmedResumption => EpochCause::Resumption,
             Cause::Repair(provider) => match self.get_provider(&provider)?.map(|entry| entry.record.status) {
                 Some(ProviderStatus::Exiting) => EpochCause::Exit(provider),
                 _ => EpochCause::Repair(provider),

@@ -1,17 +1,25 @@
-//! Restores a lost activation whose proof no provider has stored, on the reports of two primaries of the sealed epoch.
+//! Decides how a sealed epoch continues if an accepted loss may have given up its successor's activation.
 //!
-//! One of the two is honest, and reports only what it has read in its feed.
+//! That successor may have saved writes, and a first checkpoint's signatures name neither their primaries nor their
+//! migration. So the ledger acts only on equal reports of two primaries of the sealed epoch, of which one is honest: it
+//! restores the activation that they have read in their feeds, or resumes the bucket if they have ruled one out.
 
+use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BucketId, BucketRecord, ProviderId, SignedCheckpoint};
 
 use super::requests::MAX_REQUESTED_EPOCH;
 use super::steps::{is_seal_of, is_signed_by};
+use super::timeouts::MAX_COPY_TIMEOUT_MS;
+use super::{Cause, Migration};
 use crate::state::history::get_record;
 use crate::state::store::{Table, TableId};
 use crate::state::{Ledger, RulesVersion, Store, StoreError};
 
 /// The target that a primary has reported for the sealed epoch with this record index.
 const REPORTS: Table<(BucketId, u64, ProviderId), BucketRecord> = Table::new(TableId::ReportedActivations);
+
+/// The time of the latest accepted loss that preceded a migration from the active epoch.
+const LOSSES_BEFORE_OPENINGS: Table<BucketId, u64> = Table::new(TableId::LossesBeforeOpenings);
 
 /// The uptime after an accepted loss in which reports count. At other times, two colluding primaries cannot move a bucket.
 const REPORT_PERIOD_MS: u64 = 7 * 24 * 60 * 60 * 1000;
@@ -42,19 +50,81 @@ impl<S: Store> Ledger<S> {
             && seal.checkpoint.to_successor(target.epoch) == Some(first.checkpoint)
             && is_signed_by(target, first)
             && get_record(&self.store, creation_index)?.time_ms <= time_ms;
-        if !is_valid {
-            return Ok(());
-        }
-        for peer in active.primaries.0.into_iter().filter(|peer| peer != sender) {
-            if REPORTS.get(&self.store, &(bucket, active_index, peer))? == Some(*target) {
-                return self.restore_epoch(target, seal, first);
-            }
-        }
-        let key = (bucket, active_index, *sender);
-        if REPORTS.get(&self.store, &key)?.is_none() {
-            REPORTS.put(&mut self.store, &key, target);
-            self.schedule_row_deletion(REPORTS.encode_key(&key));
+        if is_valid && self.record_report(sender, (&active, active_index), target)? {
+            self.restore_epoch(target, seal, first)?;
         }
         Ok(())
+    }
+
+    /// Aborts an unconfirmed resumption once two primaries name `epoch`. `update_migration` then opens one in that epoch.
+    pub(super) fn record_resumption_consent(
+        &mut self,
+        migration: &mut Migration,
+        sender: &ProviderId,
+        epoch: u32,
+    ) -> Result<(), StoreError> {
+        let active = migration.active;
+        if migration.row.open.is_some_and(|open| open.cause == Cause::UnconfirmedResumption)
+            && active.primaries.0.contains(sender)
+            && (migration.row.latest_epoch + 1..=MAX_REQUESTED_EPOCH).contains(&epoch)
+            && self.record_report(sender, (&active, migration.active_index), &BucketRecord { epoch, ..active })?
+        {
+            self.abort_migration(migration, AbortReason::Cancelled);
+            migration.row.latest_epoch = epoch - 1;
+            self.record_opening(&active.bucket);
+        }
+        Ok(())
+    }
+
+    /// Returns true if another primary of the active epoch has reported `target` too.
+    fn record_report(
+        &mut self,
+        sender: &ProviderId,
+        (active, active_index): (&BucketRecord, u64),
+        target: &BucketRecord,
+    ) -> Result<bool, StoreError> {
+        for peer in active.primaries.0.into_iter().filter(|peer| peer != sender) {
+            if REPORTS.get(&self.store, &(active.bucket, active_index, peer))? == Some(*target) {
+                return Ok(true);
+            }
+        }
+        let key = (active.bucket, active_index, *sender);
+        if REPORTS.get(&self.store, &key)?.is_none() {
+            self.schedule_row_deletion(REPORTS.encode_key(&key));
+        }
+        REPORTS.put(&mut self.store, &key, target);
+        Ok(false)
+    }
+
+    /// Returns true if no migration that the ledger has opened since its latest loss explains a seal of the active epoch.
+    pub(super) fn may_have_lost_activation(&self, migration: &Migration) -> Result<bool, StoreError> {
+        if self.summary.rules < RulesVersion::V5 {
+            return Ok(false);
+        }
+        let loss_ms = self.summary.accepted_loss.map(|loss| loss.time_ms);
+        Ok(migration.row.latest_epoch == migration.active.epoch
+            || loss_ms.is_some() && LOSSES_BEFORE_OPENINGS.get(&self.store, &migration.active.bucket)? != loss_ms)
+    }
+
+    /// Returns true for a day if the epoch is sealed for a migration that was open at the latest loss. Its destinations can
+    /// then still restore or repeat the activation, whereas an abort would release them.
+    pub(super) fn awaits_lost_activation(&mut self, migration: &Migration) -> Result<bool, StoreError> {
+        let Some(loss) = self.summary.accepted_loss.filter(|_| migration.row.is_sealed) else { return Ok(false) };
+        if self.summary.clock.uptime_ms - loss.uptime_ms >= MAX_COPY_TIMEOUT_MS {
+            self.record_opening(&migration.active.bucket);
+        }
+        self.may_have_lost_activation(migration)
+    }
+
+    pub(super) fn record_opening(&mut self, bucket: &BucketId) {
+        if let Some(loss) = self.summary.accepted_loss.filter(|_| self.summary.rules >= RulesVersion::V5) {
+            LOSSES_BEFORE_OPENINGS.put(&mut self.store, bucket, &loss.time_ms);
+        }
+    }
+
+    pub(super) fn clear_opening(&mut self, bucket: &BucketId) {
+        if self.summary.accepted_loss.is_some() && self.summary.rules >= RulesVersion::V5 {
+            LOSSES_BEFORE_OPENINGS.delete(&mut self.store, bucket);
+        }
     }
 }

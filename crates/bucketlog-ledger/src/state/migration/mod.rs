@@ -88,6 +88,9 @@ enum Cause {
     Restoration,
     /// The same primaries continue with a smaller plan.
     PlanReduction,
+    /// A resumption that is never activated, because an accepted loss may have given up an activation. It keeps other
+    /// migrations from opening until a restoration, the consent of two primaries or its timeout ends it.
+    UnconfirmedResumption,
 }
 
 impl Cause {
@@ -96,7 +99,11 @@ impl Cause {
         match self {
             Self::Owner => Some(owner),
             Self::Manager(manager) => Some(manager),
-            Self::Repair(_) | Self::Resumption | Self::Restoration | Self::PlanReduction => None,
+            Self::Repair(_)
+            | Self::Resumption
+            | Self::UnconfirmedResumption
+            | Self::Restoration
+            | Self::PlanReduction => None,
         }
     }
 }
@@ -170,7 +177,9 @@ impl<S: Store> Ledger<S> {
             && (self.summary.rules < RulesVersion::V2 || !self.view().is_closed(bucket)?)
         {
             let primaries = migration.active.primaries;
-            self.open_migration(&mut migration, primaries, Cause::Resumption);
+            let is_unconfirmed = self.may_have_lost_activation(&migration)?;
+            let cause = if is_unconfirmed { Cause::UnconfirmedResumption } else { Cause::Resumption };
+            self.open_migration(&mut migration, primaries, cause);
         }
         self.release_copies(&mut migration)?;
         if migration.row != previous.row {
@@ -184,6 +193,7 @@ impl<S: Store> Ledger<S> {
     fn open_migration(&mut self, migration: &mut Migration, primaries: Primaries, cause: Cause) -> BucketRecord {
         let (source, uptime_ms) = (migration.active, self.summary.clock.uptime_ms);
         migration.row.latest_epoch += 1;
+        self.record_opening(&source.bucket);
         migration.row.open = Some(OpenMigration { primaries, cause, start_uptime_ms: uptime_ms, byte_count: 0 });
         let target = BucketRecord { epoch: migration.row.latest_epoch, primaries, ..source };
         self.append_handover_record(MigrationRecord::Opened { source, target }, source, target);

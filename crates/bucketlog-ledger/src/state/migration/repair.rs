@@ -101,7 +101,9 @@ impl<S: Store> Ledger<S> {
                 scaled_limit += OPEN_REPAIRS_PER_PROVIDER;
             }
         }
-        open_count + count <= MAX_OPEN_REPAIRS.max(scaled_limit)
+        // After an accepted loss, primaries first post the seals of the migrations that it has given up.
+        let is_paused = self.summary.rules >= RulesVersion::V5 && self.summary.is_restoring_revocations();
+        !is_paused && open_count + count <= MAX_OPEN_REPAIRS.max(scaled_limit)
     }
 
     /// Returns true if the provider's buckets must move to others.

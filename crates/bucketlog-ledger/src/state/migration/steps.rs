@@ -5,7 +5,6 @@ use bucketlog_proof::{
     BucketId, BucketRecord, Canonical, MigrationRecord, MigrationStep, ProviderId, Record, RoundValue, SignedCheckpoint,
 };
 
-use super::requests::MAX_REQUESTED_EPOCH;
 use super::{Cause, Migration, PAST_EPOCHS, SEAL_TIMEOUT_MS};
 use crate::state::deadlines::Deadline;
 use crate::state::history::get_record;
@@ -34,12 +33,8 @@ impl<S: Store> Ledger<S> {
                         ledger.activate_epoch(migration, seal, first_checkpoint)?;
                     }
                 }
-                // `update_migration` opens the resumption again, in the epoch of `first_checkpoint`.
-                MigrationStep::Activate { seal, first_checkpoint }
-                    if ledger.is_later_resumption(migration, seal, first_checkpoint) =>
-                {
-                    ledger.abort_migration(migration, AbortReason::Cancelled);
-                    migration.row.latest_epoch = first_checkpoint.checkpoint.epoch - 1;
+                MigrationStep::Resume { source_epoch, epoch, .. } if *source_epoch == migration.active.epoch => {
+                    ledger.record_resumption_consent(migration, sender, *epoch)?;
                 }
                 MigrationStep::PostSeal(seal) | MigrationStep::Activate { seal, .. } => {
                     ledger.record_seal(migration, seal);
@@ -69,6 +64,7 @@ impl<S: Store> Ledger<S> {
                 MigrationStep::Confirm { .. }
                 | MigrationStep::Decline { .. }
                 | MigrationStep::ProveSize(_)
+                | MigrationStep::Resume { .. }
                 | MigrationStep::ReportActivation { .. } => {}
             }
             Ok(())
@@ -82,7 +78,11 @@ impl<S: Store> Ledger<S> {
             return;
         }
         migration.row.is_sealed = true;
-        if migration.row.open.is_some_and(|open| open.cause != Cause::Resumption) {
+        if migration
+            .row
+            .open
+            .is_some_and(|open| !matches!(open.cause, Cause::Resumption | Cause::UnconfirmedResumption))
+        {
             let deadline = Deadline::SealTimeout(migration.active.bucket, migration.row.latest_epoch);
             self.schedule_deadline(self.summary.clock.uptime_ms + SEAL_TIMEOUT_MS, deadline);
         }
@@ -90,28 +90,12 @@ impl<S: Store> Ledger<S> {
 
     fn is_activation(&self, migration: &Migration, seal: &SignedCheckpoint, first: &SignedCheckpoint) -> bool {
         let Some(target) = migration.get_target() else { return false };
-        // A resumption without an aborted migration reuses the number of a lost one. The signatures are then those of its
-        // continuing primaries, and its epoch may have been active.
-        let is_epoch_reused = self.summary.rules >= RulesVersion::V5
-            && migration.row.open.is_some_and(|open| open.cause == Cause::Resumption)
-            && target.epoch == migration.active.epoch + 1;
-        !is_epoch_reused
+        migration.row.open.is_some_and(|open| open.cause != Cause::UnconfirmedResumption)
             && is_seal_of(&migration.active, seal)
             && seal.checkpoint.to_successor(target.epoch) == Some(first.checkpoint)
             && is_signed_by(&target, first)
             // A signer that has lost its disk since no longer holds the log.
             && first.signatures.iter().all(|item| self.check_incarnation(&item.signer, item.position.incarnation).is_ok())
-    }
-
-    /// Returns true if two active primaries resume in a later epoch than the open one, whose number the ledger had used
-    /// before an accepted loss.
-    fn is_later_resumption(&self, migration: &Migration, seal: &SignedCheckpoint, first: &SignedCheckpoint) -> bool {
-        self.summary.rules >= RulesVersion::V5
-            && migration.row.open.is_some_and(|open| open.cause == Cause::Resumption)
-            && (migration.row.latest_epoch + 1..=MAX_REQUESTED_EPOCH).contains(&first.checkpoint.epoch)
-            && is_seal_of(&migration.active, seal)
-            && seal.checkpoint.to_successor(first.checkpoint.epoch) == Some(first.checkpoint)
-            && is_signed_by(&migration.active, first)
     }
 
     pub(super) fn activate_epoch(
@@ -124,6 +108,7 @@ impl<S: Store> Ledger<S> {
         let joining = migration.list_joining();
         let BucketRecord { bucket, epoch, primaries, .. } = target;
         self.record_epoch_cause(migration)?;
+        self.clear_opening(&bucket);
         PAST_EPOCHS.put(&mut self.store, &(bucket, source.epoch), &(source, migration.active_index));
         migration.active_index = self.append_record(Record::Bucket(target), Audience::Nobody);
         migration.active = target;

@@ -123,7 +123,7 @@ fn seal_for_lost_migration(script: &mut Script, epoch: u32, members: [usize; 3])
 
 #[test]
 fn sealed_bucket_resumes_in_an_unused_epoch_after_the_ledger_has_lost_its_migration() {
-    for (lost_epoch, members) in [(1, [C, D, E]), (1, [A, B, C]), (1, [X, A, B]), (3, [A, C, D])] {
+    for (lost_epoch, members) in [(1, [C, D, E]), (1, [A, B, C]), (1, [X, A, B]), (2, [A, B, C]), (3, [A, C, D])] {
         let mut script = Script::start_for_migration();
         seal_for_lost_migration(&mut script, lost_epoch, members);
         script.run_with_writes(SECOND_US);
@@ -156,9 +156,10 @@ fn sealed_bucket_does_not_resume_while_one_destination_may_have_seen_a_lost_acti
         |script| script.lose_disk(C, Default::default()),
         |script| script.providers[C].process.as_mut().unwrap().shard.set_ledger_late(true),
     ];
-    for (apply_fault, members) in faults.into_iter().flat_map(|fault| [(fault, [C, D, E]), (fault, [A, B, C])]) {
+    let targets = [(1, [C, D, E]), (1, [A, B, C]), (2, [A, B, C])];
+    for (apply_fault, (epoch, members)) in faults.into_iter().flat_map(|fault| targets.map(|target| (fault, target))) {
         let mut script = Script::start_for_migration();
-        seal_for_lost_migration(&mut script, 1, members);
+        seal_for_lost_migration(&mut script, epoch, members);
         apply_fault(&mut script);
         script.run_for(60 * SECOND_US);
         let entry = script.ledger.get_bucket(&script.bucket);
