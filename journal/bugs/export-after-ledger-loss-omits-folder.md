@@ -12,6 +12,6 @@ The import then creates the bucket again, as it already did for a vault.
 
 **Rejected.** Providers could restore the creation, as they restore a migration. The record's proof has no agreement, payer or successor, so the ledger would have to invent those.
 
-**Cost.** An export replays the vault's metadata. It now fails after an import to another network that left out a folder, until `rm` of that folder or with `--allow-missing`, because that state is the same as a loss.
+**Cost.** An export replays the vault's metadata. It now fails after an import to another network that left out a folder, unless it has `--allow-missing` or that folder is removed, because that state is the same as a loss.
 
 **Tests.** `folder_that_the_ledger_lost_is_exported_and_is_deleted_only_after_its_import` and `two_imports_that_the_ledger_lost_are_repeated_on_their_own_providers_with_the_current_folder`. Both failed without the fix.

@@ -1,11 +1,13 @@
-# `rm` leaves a folder that the ledger has lost, if the device has never opened it
+# `rm` left a folder that the ledger had lost, if the device had never opened it
 
-Status: open. Rank 2. It is the remainder of [share-after-ledger-loss-reuses-folder-with-members](share-after-ledger-loss-reuses-folder-with-members.md).
+Status: fixed. Rank 2. It was the remainder of [share-after-ledger-loss-reuses-folder-with-members](share-after-ledger-loss-reuses-folder-with-members.md).
 
-**Symptom.** The ledger resumes from a backup that precedes a `share`. On a device that has never opened the folder, it is listed as ended, and `rm` exits 0. Its members keep their access until its term ends.
+**Symptom.** The ledger resumed from a backup that preceded a `share`. On a device that had never opened the folder, `rm` exited 0, and the members kept their access.
 
-**Cause.** That device has no record of the bucket, and so does not know its primaries. It has the same state as after an import to another network that left the folder out.
+**Cause.** That device has no record of the bucket. It has the same state as after an import to another network that left the folder out.
 
-**Attempt.** Refusing `rm` whenever the ledger lacks the bucket makes such a folder permanent in the second case, and with it the failure of `export`. The attachment would have to record its network.
+**Fix.** `rm` refuses both cases and names them, and `--allow-missing` selects the second. The first draft allowed that `rm`, on the wrong belief that a refusal would make such a folder permanent.
 
-**Test** `tests/known-bugs/2-sharing/rm-on-other-device-leaves-lost-folder.py`, an expected failure.
+**Cost.** Only the command line can remove a folder that an import has left out.
+
+**Test.** `new_folder_gets_no_bucket_that_the_ledger_lost`. Without this fix, its `rm` exited 0.

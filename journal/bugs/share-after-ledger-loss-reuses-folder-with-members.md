@@ -1,6 +1,6 @@
 # After an accepted ledger loss, a new shared folder had an earlier folder's members
 
-Status: fixed, except for [`rm` on another device](rm-on-other-device-leaves-lost-folder.md). Rank 1. Found by an independent model-run test. Release 0.4 has it.
+Status: fixed. Rank 1. Found by an independent model-run test. Release 0.4 has it.
 
 **Symptom.** The ledger resumed from a backup that preceded a `share`. `rm` of that folder exited 0 and deleted nothing. The next `share` created the same bucket ID on the same primaries, which served the old log
 and its policy, so the earlier members read the new folder. If the folder had been deleted before the loss, the primaries refused the new one, and `export` and `devices revoke` kept failing.

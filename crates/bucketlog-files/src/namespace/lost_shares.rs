@@ -3,7 +3,10 @@
 //! After an accepted loss, the ledger can lack a bucket that its primaries still serve to all members. Only the vault then
 //! names that bucket, and only a device that has stored its record can reach it. An import of its export creates it again.
 
-use bucketlog_client::{Bucket, Error};
+use std::sync::atomic::Ordering;
+
+use bucketlog_client::{Bucket, Error, UnavailableCause};
+use bucketlog_proof::bucket_index::get_first_index;
 
 use super::{Namespace, OwnShare};
 use crate::Attachment;
@@ -20,24 +23,11 @@ impl Namespace {
         if let Err(error @ FileError::Client(_)) = self.vault().refresh().await {
             return Err(error);
         }
-        let (client, shares) = (self.get_client()?, self.list_own_shares(false).await?);
-        for Attachment { share, path, .. } in self.list_own_attachments() {
-            let bucket = share.access.bucket();
-            if shares.iter().any(|listed| listed.bucket.id() == bucket)
-                || client.ledger().get_bucket(bucket).await.map_err(Error::from)?.is_some()
-            {
-                continue;
+        let shares = self.list_own_shares(false).await?;
+        for attachment in self.list_own_attachments() {
+            if !shares.iter().any(|listed| listed.bucket.id() == attachment.share.access.bucket()) {
+                self.check_known_bucket(&attachment).await?;
             }
-            let Some(listed) = shares.iter().find(|listed| listed.path.as_ref() == Some(&path)) else {
-                return Err(FileError::InvalidInput(format!(
-                    "the ledger has no bucket for the shared folder {path}, so the archive would lack it; export on a device \
-                     that can read the folder, or remove it with `bucketlog rm`"
-                )));
-            };
-            // The vault is from another network, unless the listed bucket's log names a successor that the ledger has lost.
-            client
-                .follow_successors(&share.access.owner, listed.access.bucket_index, self.0.keys.signing_key())
-                .await?;
         }
         Ok(shares)
     }
@@ -71,8 +61,30 @@ impl Namespace {
                      `bucketlog export` and `bucketlog import` first",
                     attachment.path
                 )));
+            } else if !self.vault().0.allows_lost_entries.load(Ordering::Relaxed) {
+                self.check_known_bucket(attachment).await?;
             }
         }
         Ok(())
+    }
+
+    /// Fails unless the ledger has the bucket of the own folder `attachment`, or the one that an import from another
+    /// network has made of it.
+    async fn check_known_bucket(&self, Attachment { share, path, .. }: &Attachment) -> Result<()> {
+        let (client, access) = (self.get_client()?, &share.access);
+        if client.ledger().get_bucket(access.bucket()).await.map_err(Error::from)?.is_some() {
+            return Ok(());
+        }
+        let first_index = get_first_index(access.bucket_index);
+        match client.follow_successors(&access.owner, first_index, self.0.keys.signing_key()).await {
+            Err(Error::BucketNotFound { .. } | Error::Unavailable(UnavailableCause::AmbiguousSuccessor { .. })) => {
+                Err(FileError::InvalidInput(format!(
+                    "the ledger has no bucket for the shared folder {path}; if it has lost that, run `bucketlog export` and \
+                     `bucketlog import` on a device that can read the folder; if an import has left the folder out, remove \
+                     it with `bucketlog rm --allow-missing`"
+                )))
+            }
+            result => Ok(result.map(drop)?),
+        }
     }
 }

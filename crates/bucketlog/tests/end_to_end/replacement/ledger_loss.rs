@@ -74,8 +74,8 @@ fn new_folder_gets_no_bucket_that_the_ledger_lost() {
     user.get_json(&["rm", "deleted"]);
     restore_ledger(&cluster);
 
-    // This device has never opened the folder, so it cannot tell it from a deleted one.
-    other_device.get_json(&["rm", "team"]);
+    other_device.assert_failure(&["rm", "team"], b"", 1, "the ledger has no bucket for the shared folder team");
+    other_device.get_json(&["rm", "team", "--allow-missing"]);
     user.get_json(&["share", "private", &cluster.create_owner().user.get_identity()]);
     assert!(!member.run_command(&["get", "team/secret", "-"], b"").status.success());
     user.get_json(&["export", "archive"]);
