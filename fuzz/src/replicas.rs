@@ -145,6 +145,7 @@ impl<S: Storage> Replicas<S> {
             | Output::Locate(_)
             | Output::Migrate(_)
             | Output::Claim(_)
+            | Output::ConfirmFeed(_)
             | Output::Committed { .. } => {}
         }
         Ok(())
