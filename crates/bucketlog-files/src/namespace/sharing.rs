@@ -49,6 +49,8 @@ pub struct OwnShare {
     pub access: BucketAccess,
     /// A handle with this device's key.
     pub bucket: Bucket,
+    /// True if the ledger has lost the bucket, so that no transaction can change it.
+    pub is_lost: bool,
 }
 
 impl Namespace {
@@ -187,6 +189,7 @@ impl Namespace {
             return Ok(Vec::new());
         }
         let list_attached = || self.list_own_attachments().into_iter();
+        let mut lost_indexes = Vec::new();
         let indexes = match timeout(LEDGER_TIMEOUT, client.list_share_indexes(&self.get_identity())).await {
             Ok(Ok(mut indexes)) => {
                 for attachment in list_attached() {
@@ -194,6 +197,7 @@ impl Namespace {
                     if !indexes.contains(&index) && self.find_lost_bucket(&attachment).await?.is_some() {
                         indexes.retain(|other| get_first_index(*other) != get_first_index(index));
                         indexes.push(index);
+                        lost_indexes.push(index);
                     }
                 }
                 indexes
@@ -216,6 +220,7 @@ impl Namespace {
                 path,
                 bucket: client.open_bucket(access.bucket(), self.0.keys.signing_key()).await?,
                 access,
+                is_lost: lost_indexes.contains(&bucket_index),
             });
         }
         Ok(shares)

@@ -119,7 +119,8 @@ async fn list_exported_shares(
         match client.open_bucket(access.bucket(), keys.signing_key()).await {
             Ok(bucket) => {
                 shares.retain(|share| get_first_index(share.access.bucket_index) != first_index);
-                shares.push(OwnShare { path: Some(path), access, bucket });
+                let is_lost = matches!(agreement, Ok(Err(Error::BucketNotFound { .. })));
+                shares.push(OwnShare { path: Some(path), access, bucket, is_lost });
             }
             Err(error) if options.allows_lost_entries => {
                 print_diagnostic(&format!("warning: the archive lacks the shared folder {path}: {error}"));

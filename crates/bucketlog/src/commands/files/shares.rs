@@ -134,7 +134,13 @@ pub async fn run_share_command(context: &Context, namespace: &Namespace, command
 /// Lists the buckets of the user's own shared folders. With `allows_cache`, an outage of both the ledger and the vault is no error.
 pub async fn list_own_shares(session: &Session, allows_cache: bool) -> Result<Vec<OwnShare>> {
     let shares = open_namespace(session).await?.list_own_shares(allows_cache).await;
-    shares.map_err(convert_error).context("cannot list the shared folders")
+    let shares = shares.map_err(convert_error).context("cannot list the shared folders")?;
+    for (_, name) in shares.iter().filter(|share| share.is_lost).map(describe_own_share) {
+        print_diagnostic(&format!(
+            "warning: the ledger has lost the bucket of the {name}; run `bucketlog export` and `bucketlog import`"
+        ));
+    }
+    Ok(shares)
 }
 
 /// Returns the current bucket of the user's shared folder `path`.

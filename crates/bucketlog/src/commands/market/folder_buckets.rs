@@ -21,7 +21,7 @@ pub async fn list_missed_folders(
 ) -> Result<Vec<BucketId>> {
     let mut buckets = Vec::new();
     for share in list_own_shares(session, false).await? {
-        if folder.is_some() && share.path.as_ref() != folder {
+        if share.is_lost || folder.is_some() && share.path.as_ref() != folder {
             continue;
         }
         let (state, agreement) = share.bucket.client().get_replacement_state(share.bucket.id()).await?;

@@ -49,6 +49,10 @@ fn folder_that_the_ledger_lost_is_exported_and_is_deleted_only_after_its_import(
     restore_ledger(&cluster);
 
     user.assert_failure(&["rm", "team"], b"", 1, "the ledger has lost the bucket of the shared folder team");
+    let payment = user.run_command(&["fund", "--term", "60d"], b"");
+    let output = String::from_utf8([payment.stdout, payment.stderr].concat()).unwrap();
+    assert_eq!(payment.status.code(), Some(1), "{output}");
+    assert!(output.contains("credits") && output.contains("lost the bucket of the shared folder team"), "{output}");
     other_device.assert_failure(&["export", "archive"], b"", 1, "the ledger has no bucket for the shared folder team");
     user.get_json(&["export", "archive"]);
     assert_eq!(get_archived_file(&user, "team/later"), b"second");
