@@ -40,3 +40,6 @@ An independent model-run check read these changes, except the replacements for `
 | `repair_to_a_far_higher_price_still_admits_deletions_and_revocations_but_no_blob` | Replaced by `repair_to_a_far_higher_price_leaves_only_the_writes_of_a_removal`, which checks the exact limit. | It expected the refusal of the blob that `rm` needs. |
 | `lower_plan_still_holds_the_live_bytes_the_written_bytes_and_the_entries` | The former bound applies to the paid allowance, and the limit is exactly 4 MiB above the use. | The same |
 | The script `wrong-clocks-after-reboot-drain-escrow` | It is unchanged in `fixed/`, under a longer name. The expected failure is now an error of 2 days. | Only smaller errors remain. |
+
+An independent model-run check read these. It found two weaker: `requested_folder_gets…` bounds the new threshold only loosely, and `daemon_spends_a_short_budget…` no longer exhausts the whole budget. The others are as strict.
+Rust tests replace the expected failures of early renewals and of both needs for the user's credits.
