@@ -13,3 +13,4 @@ pub use node::{
     GenesisLoader, LedgerConfig, NodeError, RETIREMENT, ResumeError, Resumption, consent_to_change, resume_ledger,
     run_ledger, run_ledger_with,
 };
+pub use raft::rejoin::COPIED_DISKS;

@@ -21,6 +21,9 @@ use super::types::{LogId, NodeIndex, Vote};
 /// Nodes that resume skip a number of terms in this range.
 const SKIPPED_TERM_COUNTS: std::ops::Range<u64> = 1 << 16..1 << 26;
 
+/// Starts the reason for which nodes wait after all of their data directories were copied.
+pub const COPIED_DISKS: &str = "no node has its original data, only a copy of it that may be old";
+
 /// What a starting node needs to know about another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct NodeReport {
@@ -104,6 +107,8 @@ pub enum WaitReason {
          disks back, or run `bucketlog ledger resume --accept-data-loss`"
     )]
     DataLoss,
+    #[error("{COPIED_DISKS}; put their own disks back, or run `bucketlog ledger resume --accept-data-loss`")]
+    CopiedDisks,
     #[error(
         "this node is not one of the ledger's nodes; it joins once a majority of their operators has run `bucketlog \
          ledger add` or `bucketlog ledger replace`"
@@ -255,7 +260,9 @@ impl Survey {
         }
         let is_accepted = self.is_data_loss_accepted && reports.find_unlogged_configuration().is_none();
         if reports.may_lack_entries() && !is_accepted {
-            return Err(WaitReason::DataLoss);
+            let copies = reports.select_nodes(|report| !report.is_empty && report.file_origin == FileOrigin::Copied);
+            let is_copied = required_nodes.difference(copies).len() == 0;
+            return Err(if is_copied { WaitReason::CopiedDisks } else { WaitReason::DataLoss });
         }
         reports.check_equal_markets()?;
         let surveyed = reports.0.iter().filter(|(index, _)| required_nodes.contains(**index));

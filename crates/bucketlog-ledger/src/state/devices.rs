@@ -275,7 +275,8 @@ impl<S: Store> Ledger<S> {
     pub(super) fn restore_revocation(&mut self, record: &RevocationRecord) -> Result<(), StoreError> {
         let RevocationRecord { owner, revoked_keys, revocation, .. } = record;
         let Some(mut row) = DEVICE_SETS.get(&self.store, owner)? else { return Ok(()) };
-        let mut is_lost = false;
+        // A revocation of unlisted devices names no key.
+        let mut is_lost = revocation.version > row.set.version && revocation.group.key != row.set.group.key;
         for key in revoked_keys {
             // A device whose enrollment is lost too still has the current group key.
             if DEVICE_OWNERS.get(&self.store, key)?.is_none_or(|stored| stored == (*owner, true)) {
@@ -288,7 +289,8 @@ impl<S: Store> Ledger<S> {
         }
         // The buckets' policies have the lost version.
         row.set.version = row.set.version.max(revocation.version.saturating_sub(1));
-        let mut is_exposed = false;
+        // A revocation since the loss has also removed the unlisted devices, which may have the record's group key.
+        let mut is_exposed = self.view().has_rotated_since_loss(owner)?;
         for (key, _) in &revocation.sealed_secrets {
             is_exposed |= DEVICE_OWNERS.get(&self.store, key)? == Some((*owner, false));
         }

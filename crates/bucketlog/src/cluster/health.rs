@@ -31,10 +31,26 @@ impl Node {
     pub async fn check_health(&self) -> Health {
         self.to_process().check_health().await
     }
+
+    /// Returns true if this ledger node waits because every node's data directory is a copy.
+    pub async fn has_only_copied_disks(&self) -> bool {
+        self.to_process().fetch_health_page().await.is_some_and(|page| page.contains(bucketlog_ledger::COPIED_DISKS))
+    }
 }
 
 impl Process {
     pub async fn check_health(&self) -> Health {
+        match self.fetch_health_page().await {
+            Some(response) if response.is_empty() => Health::Unreachable,
+            Some(response) if response.starts_with("HTTP/1.0 200") => Health::Ready,
+            Some(response) if response.contains("\ndegraded: ") => Health::Degraded,
+            Some(response) if response.contains(bucketlog_ledger::RETIREMENT) => Health::Retired,
+            Some(_) => Health::NotReady,
+            None => Health::Unreachable,
+        }
+    }
+
+    async fn fetch_health_page(&self) -> Option<String> {
         let request = async {
             let mut stream = TcpStream::connect(self.http_address).await?;
             stream.write_all(b"GET /health HTTP/1.0\r\n\r\n").await?;
@@ -42,14 +58,7 @@ impl Process {
             stream.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await?;
             io::Result::Ok(response)
         };
-        match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
-            Ok(Ok(response)) if response.is_empty() => Health::Unreachable,
-            Ok(Ok(response)) if response.starts_with("HTTP/1.0 200") => Health::Ready,
-            Ok(Ok(response)) if response.contains("\ndegraded: ") => Health::Degraded,
-            Ok(Ok(response)) if response.contains(bucketlog_ledger::RETIREMENT) => Health::Retired,
-            Ok(Ok(_)) => Health::NotReady,
-            Ok(Err(_)) | Err(_) => Health::Unreachable,
-        }
+        tokio::time::timeout(REQUEST_TIMEOUT, request).await.ok()?.ok()
     }
 
     /// Returns the log's path and last lines, for an error message.

@@ -1,19 +1,24 @@
 //! `cluster up`, `status`, `start`, `stop` and `down`.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bucketlog::cluster::{Cluster, ClusterOptions, Health, Process, Role};
+use bucketlog::node::NodeSetup;
+use bucketlog_ledger::{LedgerConfig, resume_ledger};
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use super::SignalGuard;
 use crate::arguments::{ClusterCommand, ClusterShape};
 use crate::context::{Context, get_default_cluster_directory};
-use crate::output::format_table;
+use crate::output::{format_table, print_diagnostic};
 
 /// Two, so that an app can be tested with one of them down.
 const DEFAULT_RELAY_COUNT: usize = 2;
+const COPY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn run_cluster_command(context: &Context, directory: Option<PathBuf>, command: ClusterCommand) -> Result<()> {
     // A signal must not separate the start of a process from the record of its ID.
@@ -82,11 +87,33 @@ fn open_or_create_cluster(directory: &Path, shape: &ClusterShape) -> Result<Clus
 async fn start_cluster(cluster: &Cluster, signals: &mut SignalGuard) -> Result<()> {
     let mut stopped_processes = cluster.list_processes();
     stopped_processes.retain(|process| matches!(cluster.get_pid(&process.name), Ok(None)));
-    let result = signals.run_until_signal(cluster.start_all()).await;
+    let start_nodes = async {
+        tokio::select! {
+            result = cluster.start_all() => result,
+            Err(error) = resume_copied_ledger(cluster) => Err(error),
+        }
+    };
+    let result = signals.run_until_signal(start_nodes).await;
     if result.is_err() {
         join_all(stopped_processes.iter().map(|process| cluster.kill_node(&process.name))).await;
     }
     result
+}
+
+/// Resumes the ledger if it waits because the cluster's directory was copied, or moved to another file system.
+async fn resume_copied_ledger(cluster: &Cluster) -> Result<()> {
+    loop {
+        sleep(COPY_POLL_INTERVAL).await;
+        for node in cluster.get_nodes(Role::Ledger) {
+            if node.has_only_copied_disks().await {
+                print_diagnostic(
+                    "warning: the ledger's data is a copy, so it resumes without anything that the original has committed since",
+                );
+                let NodeSetup { key, genesis, .. } = NodeSetup::<LedgerConfig>::load(&node.config_file())?;
+                return Ok(resume_ledger(&key, &genesis, true).await.map(drop)?);
+            }
+        }
+    }
 }
 
 fn describe_ready_cluster(cluster: &Cluster, is_default: bool) -> String {

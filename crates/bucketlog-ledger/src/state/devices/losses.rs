@@ -3,9 +3,10 @@
 
 use bucketlog_proof::devices::{Device, DeviceSet};
 use bucketlog_proof::error::check_field;
-use bucketlog_proof::{ProviderId, PublicKey};
+use bucketlog_proof::{BucketId, ProviderId, PublicKey};
 
 use super::{DEVICE_SETS, DeviceRejection, DeviceRow};
+use crate::state::history::get_record;
 use crate::state::store::{Table, TableId};
 use crate::state::{ApplyError, Ledger, Outcome, Store, StoreError, View};
 
@@ -57,7 +58,16 @@ impl<S: Store> View<'_, S> {
     /// Returns true if a device whose enrollment is lost may have the group key of `owner`, and access at its primaries.
     pub(in crate::state) fn may_omit_devices(&self, owner: &PublicKey) -> Result<bool, StoreError> {
         let Some(loss) = self.summary.accepted_loss else { return Ok(false) };
-        Ok(ROTATED_LOSSES.get(self.store, owner)? != Some(loss.time_ms))
+        let is_later_owner = match self.find_epoch(&BucketId::derive(owner, 0), 0)? {
+            Some((_, creation_index)) => get_record(self.store, creation_index)?.time_ms > loss.time_ms,
+            None => false,
+        };
+        Ok(!is_later_owner && !self.has_rotated_since_loss(owner)?)
+    }
+
+    pub(super) fn has_rotated_since_loss(&self, owner: &PublicKey) -> Result<bool, StoreError> {
+        let Some(loss) = self.summary.accepted_loss else { return Ok(false) };
+        Ok(ROTATED_LOSSES.get(self.store, owner)? == Some(loss.time_ms))
     }
 
     /// Fails if a lost revocation may have removed the current device `key` of `owner`.

@@ -183,3 +183,28 @@ fn upgrade_sends_the_record_of_an_earlier_revocation_to_the_primaries_of_each_bu
     let records = harness.list_revocation_records().into_iter().map(|record| (record.bucket, record.revoked_keys));
     assert_eq!(Vec::from_iter(records), [0, 1].map(|index| (get_bucket_id(index), vec![PHONE])));
 }
+
+#[test]
+fn lost_revocation_of_unlisted_devices_is_restored_once() {
+    let (mut original, mut resumed) = (create_harness(), create_harness());
+    let rotation = original.build_revocation(&[LAPTOP, PHONE]);
+    original.execute_device_operation(LAPTOP, rotation).unwrap();
+    let record = original.list_revocation_records().pop().unwrap();
+    resumed.accept_loss();
+    for _ in 0..2 {
+        resumed.apply_command(&Command::Migration(MigrationCommand::RestoreRevocation(record.clone().into()))).unwrap();
+        assert_eq!(resumed.get_device_set(), original.get_device_set());
+    }
+}
+
+#[test]
+fn only_an_owner_from_before_a_loss_may_have_unlisted_devices() {
+    let (mut earlier, mut later) = (create_harness(), Harness::with_offers());
+    earlier.accept_loss();
+    later.accept_loss();
+    later.advance_uptime(500);
+    assert_eq!(later.create_buckets(OWNER, 0..1, [0, 1, 2]), [None]);
+    let ask_ledger =
+        |harness: Harness| harness.view().answer_market_query(&MarketQuery::MayOmitDevices(OWNER)).unwrap();
+    assert_eq!([earlier, later].map(ask_ledger), [true, false].map(MarketAnswer::MayOmitDevices));
+}
