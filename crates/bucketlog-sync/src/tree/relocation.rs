@@ -19,7 +19,7 @@ use super::moved::{MovedStates, export_states};
 use super::pass::{Pass, Trees};
 use super::state::SyncState;
 use super::store::StateStore;
-use super::synced::{Base, BaseOrigin, Intent, SyncedTree, Update};
+use super::synced::{Base, BaseOrigin, Intent, RootAttributes, SyncedTree, Update};
 use crate::Vault;
 use crate::local::{DirectoryId, IgnoreRules, LocalTree, PathMapping, Selection};
 use crate::vault::Shared;
@@ -304,6 +304,20 @@ impl Trees {
                     && local.items.contains_key(path)
                     && state.base.as_ref().is_some_and(|base| !base.is_inferred)
         });
+        let is_of_folder = |base: &&Base| {
+            !base.is_inferred && base.origin.as_ref().is_some_and(|origin| origin.share == shared.get_share_id())
+        };
+        let root_base = states.get(&VaultPath::default()).and_then(|state| state.base.as_ref()).filter(is_of_folder);
+        if let Some(&Base { remote_mode, local_mode, local_modified, .. }) = root_base
+            && shared.get_share_id().is_some()
+            && synced.root_attributes().is_none()
+        {
+            self.state.tree.add_update(Update::RootAttributes(RootAttributes {
+                remote_mode,
+                local_mode,
+                local_modified,
+            }));
+        }
         self.select_put_source(shared)?;
         for (path, state) in &mut states {
             state.cache.take().into_iter().for_each(|cache| self.state.tree.set_cache(path, Some(cache)));

@@ -265,7 +265,11 @@ async fn failed_stream_deletes_its_packs() {
                 other.vault.write_file(&path, "text", None).await?;
                 other.vault.delete_tree(&path).await?;
             }
-            writer.log.control.send_modify(|control| control.quota_bytes = Some(bucket.count_stored_bytes()));
+            let quota_bytes = Some(bucket.count_stored_bytes());
+            writer
+                .log
+                .control
+                .send_modify(|control| (control.quota_bytes, control.reports_quota) = (quota_bytes, true));
             if is_refused { Ok(()) } else { Err(FileError::InvalidInput("the source has failed".into())) }
         };
         let error = write_paused_stream(&bucket, &writer, ("video", &contents), fail_stream).await.unwrap_err();
@@ -284,6 +288,8 @@ async fn failed_stream_keeps_the_packs_that_its_repeat_reuses() {
         writer.vault.delete_tree(&path).await?;
         is_indexed.notify_one();
         is_reused.notified().await;
+        let quota_bytes = Some(bucket.count_stored_bytes() + 2 * MIB);
+        writer.log.control.send_modify(|control| (control.quota_bytes, control.reports_quota) = (quota_bytes, true));
         Err(FileError::InvalidInput("the source has failed".into()))
     };
     let first = async {
@@ -305,6 +311,31 @@ async fn failed_stream_keeps_the_packs_that_its_repeat_reuses() {
     };
     tokio::join!(first, second);
     assert!(bucket.open_device().await.read_remote("video").await == contents);
+}
+
+#[tokio::test]
+async fn aborted_stream_keeps_the_packs_of_another_devices_stream() {
+    let (bucket, contents) = (TestBucket::new(), generate_bytes(5 * MIB));
+    let (writer, other) = (bucket.open_device().await, bucket.open_device().await);
+    let [is_uploaded, has_failed] = [(); 2].map(|()| tokio::sync::Notify::new());
+    let fail_stream = async {
+        is_uploaded.notified().await;
+        Err(FileError::InvalidInput("the source has failed".into()))
+    };
+    let first = async {
+        write_paused_stream(&bucket, &writer, ("first", &contents), fail_stream).await.unwrap_err();
+        has_failed.notify_one();
+    };
+    let wait_for_failure = async {
+        while [&writer, &other].iter().any(|device| device.vault.get_progress().completed_bytes < 4_000_000) {
+            tokio::task::yield_now().await;
+        }
+        is_uploaded.notify_one();
+        has_failed.notified().await;
+        Ok(())
+    };
+    tokio::join!(first, write_paused_stream(&bucket, &other, ("second", &contents), wait_for_failure)).1.unwrap();
+    assert!(bucket.open_device().await.read_remote("second").await == contents);
 }
 
 #[tokio::test]

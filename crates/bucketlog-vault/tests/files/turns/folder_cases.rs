@@ -379,6 +379,19 @@ async fn sync_transfers_the_mode_of_a_folders_directory() {
     }
 }
 
+#[tokio::test]
+async fn first_sync_after_share_transfers_a_changed_mode_of_the_folders_directory() {
+    let (_user, [laptop, desktop, member]) = create_devices(&["trip/plan=plan"]).await;
+    laptop.device.run_script("chmod 700 home/trip");
+    laptop.sync_tree("home").await;
+    desktop.share_with("home/trip", &member, "trip").await;
+    laptop.device.run_script("chmod 755 home/trip");
+    for device in [&laptop, &desktop] {
+        device.sync_tree("home").await;
+        assert_eq!(read_attributes(device, "home/trip").0, 0o755);
+    }
+}
+
 /// Returns a user's devices, and the owner of a folder that has taken the path `home/trip` from one with `photos/old`.
 async fn reuse_path(is_left: bool) -> (User, [UserDevice; 3]) {
     let (user, [laptop, desktop, friend]) = create_devices(&["note=note"]).await;
