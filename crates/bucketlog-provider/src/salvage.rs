@@ -110,13 +110,18 @@ fn open_owned_copy(store: &Store, caller: &PublicKey, bucket: &BucketId) -> Resu
 
 /// A primary syncs a round's entries before it votes, but learns only later, or never, that the round was saved.
 fn read_pending(store: &Store, caller: &PublicKey, request: PendingRequest) -> Result<PendingResponse, ReadError> {
-    let (store, state) = open_owned_copy(store, caller, &request.bucket)?;
+    let (copy, state) = open_owned_copy(store, caller, &request.bucket)?;
     let pending = state.pending.unwrap_or_default();
     let candidate = pending.list_candidates().into_iter().nth(request.candidate_index.into());
     let candidate = candidate.map(|(proposal, staged, proposer_vote)| {
-        store.read_staged(staged).map(|entries| HeldCandidate { proposal, entries, proposer_vote })
+        copy.read_staged(staged).map(|entries| HeldCandidate { proposal, entries, proposer_vote })
     });
-    Ok(PendingResponse { target: pending.get_target().cloned(), candidate: candidate.transpose()? })
+    // A lost hash ends the copy early. A later checkpoint shows the owner which saved entries are missing.
+    let targets = pending.get_target().cloned().into_iter().chain(store.get_abandoned_checkpoint(&request.bucket));
+    Ok(PendingResponse {
+        target: targets.max_by_key(|signed| signed.checkpoint.round),
+        candidate: candidate.transpose()?,
+    })
 }
 
 fn read_copy(store: &Store, caller: &PublicKey, request: FetchRequest) -> Result<SalvageResponse, ReadError> {

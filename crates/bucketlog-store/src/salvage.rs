@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, Frontier, PublicKey, decode, encode};
+use bucketlog_proof::{BucketId, Frontier, PublicKey, SignedCheckpoint, decode, encode};
 use bucketlog_protocol::{LogReader, StorageError};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -25,6 +25,10 @@ const TRUNCATIONS_FILE_NAME: &str = "truncated-logs";
 const INDEX_DIRECTORY_NAME: &str = "salvage";
 const MAX_OPEN_COPY_COUNT: usize = 64;
 const COPY_CACHE_BYTES: u64 = 4 << 20;
+/// A build that an I/O error has ended is repeated for the first request after this time.
+const BUILD_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// After this many of those, the error counts as permanent, and a salvage gets the truncated log.
+const MAX_BUILD_COUNT: u32 = 3;
 /// The bucket indexes that are tried for a bucket without a record. A client searches 1,024 of them.
 const MAX_SEARCHED_INDEX_COUNT: u32 = 1 << 14;
 
@@ -40,6 +44,8 @@ pub(crate) struct Truncation {
 pub(crate) struct SalvageCopies {
     truncations: Mutex<BTreeMap<BucketId, Truncation>>,
     copies: Mutex<BTreeMap<BucketId, CopyState>>,
+    /// The latest signed checkpoint that a build has found among the records of each truncated log.
+    checkpoints: Mutex<BTreeMap<BucketId, SignedCheckpoint>>,
     build_finished: Condvar,
 }
 
@@ -48,6 +54,11 @@ enum CopyState {
     Ready(Store),
     /// The abandoned records yield no later checkpoint.
     Unusable,
+    /// An I/O error has ended each of `build_count` builds.
+    Failed {
+        build_count: u32,
+        retry_time: Instant,
+    },
 }
 
 impl Store {
@@ -63,18 +74,30 @@ impl Store {
     }
 
     /// Returns the store from which a salvage reads `bucket`: this one, or a read-only copy with a later checkpoint, whose
-    /// info may be outdated or empty. Returns `None` if that copy is still being indexed after `timeout`. Blocks.
+    /// info may be outdated or empty. Returns `None` if that copy is still being indexed after `timeout`, or waits for another
+    /// attempt. Blocks.
+    ///
+    /// The copy can end early, so the salvage must also get [`Self::get_abandoned_checkpoint`].
     pub fn open_for_salvage(&self, bucket: &BucketId, timeout: Duration) -> Result<Option<Store>, StorageError> {
         let SalvageCopies { copies, build_finished, .. } = &self.shared.salvage;
         let truncation = self.shared.find_truncation(bucket)?;
         let mut copies = copies.lock();
         let Some(truncation) = truncation else {
             copies.remove(bucket);
+            self.shared.salvage.checkpoints.lock().remove(bucket);
             return Ok(Some(self.clone()));
         };
         copies.retain(|_, state| !matches!(state, CopyState::Ready(copy) if copy.get_failure().is_some()));
+        let now = self.shared.config.platform.get_monotonic_time();
+        let build_count = match copies.get(bucket) {
+            None => Some(1),
+            Some(CopyState::Failed { build_count, retry_time }) if now >= *retry_time => Some(build_count + 1),
+            Some(_) => None,
+        };
         // Each build reads the journal twice, so only one runs at a time.
-        if !copies.contains_key(bucket) && !copies.values().any(|state| matches!(state, CopyState::Building)) {
+        if let Some(build_count) = build_count
+            && !copies.values().any(|state| matches!(state, CopyState::Building))
+        {
             let mut open_count = 0;
             copies.retain(|_, state| {
                 open_count += usize::from(matches!(state, CopyState::Ready(_)));
@@ -84,19 +107,24 @@ impl Store {
             if shared.config.platform.has_threads() {
                 thread::Builder::new()
                     .name("store-salvage".into())
-                    .spawn(move || shared.run_build(bucket, truncation))?;
+                    .spawn(move || shared.run_build(bucket, truncation, build_count))?;
                 copies.insert(bucket, CopyState::Building);
             } else {
-                MutexGuard::unlocked(&mut copies, || shared.run_build(bucket, truncation));
+                MutexGuard::unlocked(&mut copies, || shared.run_build(bucket, truncation, build_count));
             }
         }
         let is_building = |copies: &mut BTreeMap<_, _>| matches!(copies.get(bucket), Some(CopyState::Building));
         build_finished.wait_while_for(&mut copies, is_building, timeout);
         Ok(match copies.get(bucket) {
-            None | Some(CopyState::Building) => None,
+            None | Some(CopyState::Building | CopyState::Failed { .. }) => None,
             Some(CopyState::Ready(copy)) => Some(copy.clone()),
             Some(CopyState::Unusable) => Some(self.clone()),
         })
+    }
+
+    /// Returns the latest signed checkpoint among the records of a truncated log, after [`Self::open_for_salvage`].
+    pub fn get_abandoned_checkpoint(&self, bucket: &BucketId) -> Option<SignedCheckpoint> {
+        self.shared.salvage.checkpoints.lock().get(bucket).cloned()
     }
 }
 
@@ -145,11 +173,18 @@ impl Shared {
         Ok(bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default())
     }
 
-    fn run_build(self: &Arc<Self>, bucket: BucketId, truncation: Truncation) {
+    fn run_build(self: &Arc<Self>, bucket: BucketId, truncation: Truncation, build_count: u32) {
         tracing::info!(%bucket, "indexing the records after a lost one, for a salvage");
         let result = catch_unwind(AssertUnwindSafe(|| self.build_copy(bucket, truncation)));
         let state = match result.unwrap_or_else(|_| Err(StorageError::Damaged("the replay panicked".into()))) {
             Ok(copy) => CopyState::Ready(copy),
+            Err(StorageError::Io(error)) if build_count < MAX_BUILD_COUNT => {
+                tracing::warn!(%bucket, %error, "cannot index the records after a lost one; a later salvage repeats that");
+                CopyState::Failed {
+                    build_count,
+                    retry_time: self.config.platform.get_monotonic_time() + BUILD_RETRY_DELAY,
+                }
+            }
             Err(error) => {
                 tracing::warn!(%bucket, %error, "until the next start, a salvage ends before the lost record");
                 CopyState::Unusable
@@ -172,7 +207,13 @@ impl Shared {
             parent.open_or_create_directory(&name)
         };
         let tree = Tree::new(Box::new(create_directory), config.get_block_cache_bytes());
-        let (state, tree) = replay_bucket(self, &config, tree, bucket, truncation.journal_end)?;
+        let add_checkpoint = |signed: &SignedCheckpoint| {
+            let mut checkpoints = self.salvage.checkpoints.lock();
+            if checkpoints.get(&bucket).is_none_or(|known| known.checkpoint.round < signed.checkpoint.round) {
+                checkpoints.insert(bucket, signed.clone());
+            }
+        };
+        let (state, tree) = replay_bucket(self, &config, tree, bucket, truncation.journal_end, add_checkpoint)?;
         let copy = Store::new(Shared::new(config, directory, self.journal.open_view(), tree, state, 0), None);
         copy.shared.bulk.owner.get_or_init(|| Arc::downgrade(self));
         copy.drop_damaged_pending()?;

@@ -9,13 +9,14 @@ use std::ops::Range;
 use borsh::BorshDeserialize;
 use bucketlog_proof::{
     BucketId, BucketRecord, Checkpoint, CollapsedRun, Digest, Entry, EntryHeader, EntryKind, LogPosition, Primaries,
-    PublicKey,
+    PublicKey, SignedCheckpoint,
 };
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::BucketInfo;
 use bytes::Bytes;
 
 use crate::StoreConfig;
+use crate::footers::summary::has_signatures;
 use crate::index::{BlobState, Head, Tree};
 use crate::journal::frame::{Location, RecordKind};
 use crate::journal::restoration::scan_history;
@@ -34,17 +35,20 @@ const MAX_PART_COUNT: usize = 1 << 20;
 /// How far before a lost update its entries are searched.
 const MAX_STAGING_DISTANCE: u64 = 16 << 30;
 
-/// Fills the empty `tree` from the bucket's records before `journal_end`.
+/// Fills the empty `tree` from the bucket's records before `journal_end`. Calls `visit_checkpoint` for each readable
+/// signed checkpoint, even if other records are unreadable.
 pub(crate) fn replay_bucket(
     shared: &Shared,
     config: &StoreConfig,
     tree: Tree,
     bucket: BucketId,
     journal_end: u64,
+    visit_checkpoint: impl Fn(&SignedCheckpoint),
 ) -> Result<(State, Tree), StorageError> {
     let (mut analysis, mut updates) = (ReplayAnalysis::default(), Vec::new());
     scan_bucket(shared, bucket, journal_end, |kind, location, body| {
         analysis.add_record(kind, location, body).ok();
+        decode_checkpoint(kind, body).filter(has_signatures).iter().for_each(&visit_checkpoint);
         updates.extend(matches!(kind, RecordKind::Update | RecordKind::PackReference).then_some((kind, location)));
         Ok(())
     })?;
@@ -78,7 +82,8 @@ pub(crate) fn replay_bucket(
     Ok((replay.recovery.state, replay.recovery.tree))
 }
 
-/// Visits the records of the bucket's current log before `journal_end`, and its later repairs.
+/// Visits the records of the bucket's current log before `journal_end`, and its later repairs. Unreadable records
+/// fail it only at the end.
 fn scan_bucket(
     shared: &Shared,
     bucket: BucketId,
@@ -86,6 +91,7 @@ fn scan_bucket(
     mut visit_record: impl FnMut(RecordKind, Location, &[u8]) -> Result<(), StorageError>,
 ) -> Result<(), StorageError> {
     let (journal, positions) = (&shared.journal, shared.get_prefix(&bucket)?.log_start.unwrap_or(0)..journal_end);
+    let mut read_error = None;
     let visit_item = |item: ScanItem<'_>| {
         journal.progress.check_failure()?;
         let (kind, location, body) = match item {
@@ -94,7 +100,10 @@ fn scan_bucket(
             ScanItem::DamagedEntries { range, prefix } => {
                 (RecordKind::Entry, Location { position: range.start, length: EMPTY_ENTRY_RECORD_BYTES }, prefix)
             }
-            ScanItem::Unreadable { has_only_entries: false, error, .. } => return Err(error.into()),
+            ScanItem::Unreadable { has_only_entries: false, error, .. } => {
+                read_error = Some(error);
+                return Ok(());
+            }
             _ => return Ok(()),
         };
         let is_selected = positions.contains(&location.position) || kind == RecordKind::Repair;
@@ -105,7 +114,17 @@ fn scan_bucket(
         gaps.iter().any(|gap| range.start < gap.end && gap.start < range.end.saturating_add(MAX_STAGING_DISTANCE))
     };
     let end = journal.progress.get_durable_sequence();
-    scan_history(&journal.segments, journal.seed, 0..end, needs_entries, visit_item).map(drop)
+    scan_history(&journal.segments, journal.seed, 0..end, needs_entries, visit_item)?;
+    read_error.map_or(Ok(()), |error| Err(error.into()))
+}
+
+/// Returns the last checkpoint in the `body` of an update or a pack.
+fn decode_checkpoint(kind: RecordKind, body: &[u8]) -> Option<SignedCheckpoint> {
+    match kind {
+        RecordKind::Update => borsh::from_slice::<UpdateRecord>(body).ok()?.checkpoint.map(Cow::into_owned),
+        RecordKind::Pack => borsh::from_slice::<PackRecord>(body).ok()?.get_last_checkpoint().cloned(),
+        _ => None,
+    }
 }
 
 struct BucketReplay<'a> {

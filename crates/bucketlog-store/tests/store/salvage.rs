@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use bucketlog_proof::PublicKey;
 use bucketlog_proof::devices::DeviceKeys;
+use bucketlog_proof::{PublicKey, encode};
 use bucketlog_protocol::{LogReader, StorageError};
 use bucketlog_store::platform::{Platform, SimulatedPlatform};
 use bucketlog_store::{Store, StoreConfig};
@@ -144,4 +144,52 @@ fn index_and_journal_keep_the_owners_devices() {
     store = disk.reopen_without_index(store);
     bucket.verify(&store).unwrap();
     assert_eq!(keys.map(|key| store.is_bucket_owner(&bucket.id, &key).unwrap()), [Some(true), Some(false)]);
+}
+
+/// Returns a journal that has lost both the update and the entry of sequence 5, and so the hash of that entry.
+fn lose_hash() -> (SimulatedPlatform, ModelBucket) {
+    let (platform, bucket, path, _) = fill_journal(true);
+    platform.corrupt_file(&path, |bytes| {
+        for pattern in [encode(&bucket.entries[5].header), bucket.checkpoints[5].checkpoint.root.0.to_vec()] {
+            let offset = bytes.windows(pattern.len()).position(|window| window == pattern).unwrap();
+            bytes[offset..offset + pattern.len()].fill(0xaa);
+        }
+    });
+    (platform, bucket)
+}
+
+#[test]
+fn salvage_that_ends_before_a_lost_hash_gets_the_last_checkpoint_as_evidence() {
+    let (platform, bucket) = lose_hash();
+    // The second start follows an activation and a compaction.
+    for _ in 0..2 {
+        let store = open_read_only(&platform);
+        let copy = store.open_for_salvage(&bucket.id, Duration::ZERO).unwrap().unwrap();
+        assert_eq!(copy.get_checkpoint(&bucket.id).unwrap().unwrap().checkpoint.size, 5);
+        assert_eq!(store.get_abandoned_checkpoint(&bucket.id).as_ref(), bucket.checkpoints.last());
+        store.activate(true).unwrap();
+        store.finish_tasks().unwrap();
+        store.close();
+    }
+}
+
+#[test]
+fn read_errors_end_a_salvage_early_only_if_they_persist() {
+    let (platform, bucket, path, _) = fill_journal(true);
+    platform.corrupt_file(&path, |bytes| {
+        let root = bucket.checkpoints[5].checkpoint.root.0;
+        let offset = bytes.windows(root.len()).position(|window| window == root).unwrap();
+        bytes[offset..offset + root.len()].fill(0xaa);
+    });
+    for (failure_count, expected_size) in [(1, ENTRY_COUNT), (2, ENTRY_COUNT), (3, 5)] {
+        let store = open_read_only(&platform);
+        platform.set_read_error_percent(100);
+        for count in 1..=failure_count {
+            assert_eq!(store.open_for_salvage(&bucket.id, Duration::ZERO).unwrap().is_some(), count == 3);
+            platform.advance_time(Duration::from_secs(5));
+        }
+        platform.set_read_error_percent(0);
+        let copy = store.open_for_salvage(&bucket.id, Duration::ZERO).unwrap().unwrap();
+        assert_eq!(copy.get_checkpoint(&bucket.id).unwrap().unwrap().checkpoint.size, expected_size);
+    }
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use bucketlog::cluster::{ClusterOptions, Signal};
-use bucketlog_proof::EntryKind;
+use bucketlog_proof::{Digest, EntryKind};
 use bucketlog_vault::Keys;
 use serde_json::Value;
 
@@ -185,6 +185,39 @@ fn lagging_primary_yields_no_archive_without_consent_to_the_gap_that_the_ledger_
     wait_for_gap(&user, "entries 3 to 7 are saved");
     user.assert_failure(&["export", "rest.archive", "--allow-missing", "--timeout", "2s"], b"", 4, "--salvage");
     assert_eq!(user.get_json(&["export", "rest.archive", "--salvage", "--allow-missing"])["missing_count"], 5);
+}
+
+#[test]
+fn lone_primary_that_has_lost_a_hash_reports_the_later_entries_without_the_ledger() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    append_blobs(&user);
+    let device = cluster.recover_user(&phrase);
+    let roots = [b"first", b"later"].map(|blob| {
+        device.append_blob(blob);
+        device.get_json(&["audit", "--full"]);
+        device.get_json(&["head"])["root"].as_str().unwrap().parse::<Digest>().unwrap()
+    });
+    append_blobs(&device);
+    block_on(cluster.cluster.stop_all()).unwrap();
+    let directory = get_data_directory(&cluster, &primaries[0]);
+    ["journal-parity", "footers", "index"].iter().for_each(|name| _ = fs::remove_dir_all(directory.join(name)));
+    // These bytes include both the entry with the second root and its update.
+    let damage_file = |path: &PathBuf| {
+        let mut bytes = fs::read(path).unwrap();
+        let [start, end] = roots.map(|root| bytes.windows(root.0.len()).position(|window| window == root.0));
+        bytes[start?..=end?].fill(0xaa);
+        fs::write(path, bytes).ok()
+    };
+    assert_eq!(list_files(&directory.join("journal")).iter().filter_map(damage_file).count(), 1);
+    cluster.cluster.spawn_node(&primaries[0]).unwrap();
+
+    // Each attempt waits several timeouts for the ledger.
+    wait_until("the salvage names the missing entries", || {
+        let output = user.run_command(&["export", "rest.archive", "--salvage", "--timeout", "3s"], b"");
+        assert_eq!(output.status.code(), Some(4), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("entries 3 to 7 are saved").then_some(())
+    });
 }
 
 #[test]
