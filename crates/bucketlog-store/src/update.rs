@@ -60,6 +60,8 @@ impl GlobalState {
         if let Some(first_entry) = update.record.entries.first() {
             let byte_count = update.record.entries.iter().map(|entry| entry.blob.get_record_length()).sum();
             summary.usage.add_bytes(segments, first_entry.location.position, byte_count);
+            let last_entry = update.record.entries.last().unwrap_or(first_entry);
+            summary.add_listing(first_entry.location.position..last_entry.location.get_end(), location.position);
         }
         if update.record.is_log_deleted {
             let log_key = update.head.prefix.get_log_key(update.bucket_key);

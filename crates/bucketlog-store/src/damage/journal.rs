@@ -10,6 +10,7 @@ use bucketlog_proof::deletion::merge_ranges;
 use bucketlog_protocol::StorageError;
 
 use super::check::{JournalCheck, contains_range};
+use super::listings::ListingDistances;
 use super::{MAX_OUTAGE_DURATION, RepairStatus};
 use crate::footers::writer::FooterBuilder;
 use crate::store::Shared;
@@ -18,8 +19,6 @@ use crate::{ScrubStep, Store};
 
 /// How long a sector must stay unreadable before a rewrite gives up its checkpoints' signatures.
 const MIN_UNREADABLE_DURATION: Duration = Duration::from_mins(1);
-/// The update that lists an entry follows it within this distance, unless its round was interrupted.
-const MAX_LISTING_DISTANCE: u64 = 16 << 20;
 /// The most bytes that one check reads.
 pub(super) const MAX_CHECKED_BYTES: u64 = 64 << 20;
 
@@ -103,7 +102,7 @@ impl Shared {
         // The damage may begin in an earlier record.
         let start =
             self.journal.segments.footers.find_file(positions.start).map_or(positions.start, |file| file.name.start);
-        let end = self.find_listing_end(positions.end);
+        let end = self.find_record_end(self.load_listing_distances().get_listing_end(&positions));
         let is_new = self.request_checks(&mut self.damage.ranges.lock(), start..end);
         if is_new {
             self.save_report();
@@ -112,7 +111,7 @@ impl Shared {
 
     /// Like [`Self::report_damage`], but also repeats the checks that are complete, which may not have failed at `positions`.
     pub fn report_unrepaired_damage(&self, positions: Range<u64>) {
-        let end = self.find_listing_end(positions.end);
+        let end = self.find_record_end(self.load_listing_distances().get_listing_end(&positions));
         self.repeat_checks(&mut self.damage.ranges.lock(), positions.start..end);
         self.report_damage(positions);
     }
@@ -126,9 +125,14 @@ impl Shared {
         self.request_checks(&mut self.damage.ranges.lock(), start..positions.end);
     }
 
-    /// Returns the end of the updates that can list entries before `damage_end`.
-    fn find_listing_end(&self, damage_end: u64) -> u64 {
-        let (segments, min_end) = (&self.journal.segments, damage_end.saturating_add(MAX_LISTING_DISTANCE));
+    /// Call it without the lock of the damaged ranges.
+    fn load_listing_distances(&self) -> ListingDistances {
+        self.state.global.read().summary.load_listing_distances()
+    }
+
+    /// Returns a position from `min_end` on at which a check can end.
+    fn find_record_end(&self, min_end: u64) -> u64 {
+        let segments = &self.journal.segments;
         // A range ends between two records, as a footer and a segment do.
         let end =
             segments.footers.find_file(min_end).map(|file| file.name.end).or_else(|| segments.find_next_start(min_end));
@@ -162,6 +166,7 @@ impl Shared {
 
     /// Replaces what is known about the journal from `start` to the end of `check`.
     fn record_check(&self, start: u64, check: &JournalCheck) {
+        let distances = self.load_listing_distances();
         let (mut ranges, now) = (self.damage.ranges.lock(), self.config.platform.get_monotonic_time());
         let previous = remove_ranges(&mut ranges, start..check.end);
         if let Some(damaged) = check.damaged_positions.clone() {
@@ -188,8 +193,9 @@ impl Shared {
             if is_new {
                 tracing::warn!(positions = ?damaged, missing_count = check.step.damaged.len(), "the journal is damaged");
             }
-            if (is_new || has_new_failure) && check.end < damaged.end.saturating_add(MAX_LISTING_DISTANCE) {
-                let later_positions = check.end..self.find_listing_end(damaged.end);
+            let listing_end = distances.get_listing_end(&damaged);
+            if (is_new || has_new_failure) && check.end < listing_end {
+                let later_positions = check.end..self.find_record_end(listing_end);
                 if has_new_failure {
                     self.repeat_checks(&mut ranges, later_positions.clone());
                 }
@@ -211,19 +217,19 @@ impl Shared {
     /// Returns true if compaction may give up the unreadable bytes at `positions`. A check must have failed at all of them, and
     /// every entry there must have another copy since.
     pub fn is_repaired(&self, positions: &Range<u64>) -> bool {
-        let ranges = self.damage.ranges.lock();
+        let (distances, ranges) = (self.load_listing_distances(), self.damage.ranges.lock());
         let failed_ranges =
             list_overlapping(&ranges, positions.clone()).flat_map(|(_, range)| range.failed_ranges.clone());
-        contains_range(&merge_ranges(failed_ranges), positions) && are_checks_complete(&ranges, positions)
+        contains_range(&merge_ranges(failed_ranges), positions) && are_checks_complete(&ranges, &distances, positions)
     }
 
     /// Returns the first of the segments of `sizes` whose repair lacks only the rewrite.
     pub fn find_repaired_segment<'a>(&self, sizes: &'a [SegmentSize]) -> Option<&'a SegmentSize> {
-        let ranges = self.damage.ranges.lock();
+        let (distances, ranges) = (self.load_listing_distances(), self.damage.ranges.lock());
         let starts = ranges.iter().filter(|(_, range)| range.status.check_time.is_none()).map(|(&start, _)| start);
         let find_segment =
             |start| sizes.get(sizes.partition_point(|size| size.0.end <= start)).filter(|size| size.0.start <= start);
-        starts.filter_map(find_segment).find(|size| are_checks_complete(&ranges, &size.0))
+        starts.filter_map(find_segment).find(|size| are_checks_complete(&ranges, &distances, &size.0))
     }
 
     /// Notes that compaction has rewritten the journal at `positions`.
@@ -252,8 +258,8 @@ fn list_overlapping(ranges: &DamagedRanges, positions: Range<u64>) -> impl Itera
 }
 
 /// Returns true if none of `ranges` that can list an entry at `positions` waits for a check.
-fn are_checks_complete(ranges: &DamagedRanges, positions: &Range<u64>) -> bool {
-    list_overlapping(ranges, positions.start..positions.end.saturating_add(MAX_LISTING_DISTANCE))
+fn are_checks_complete(ranges: &DamagedRanges, distances: &ListingDistances, positions: &Range<u64>) -> bool {
+    list_overlapping(ranges, positions.start..distances.get_listing_end(positions))
         .all(|(_, range)| range.status.check_time.is_none())
 }
 

@@ -7,6 +7,7 @@
 mod blobs;
 pub(crate) mod check;
 mod journal;
+mod listings;
 mod pending;
 pub(crate) mod scrub;
 mod votes;

@@ -593,3 +593,39 @@ fn power_loss_at_each_step_of_a_repair_loses_nothing() {
         provider.verify_journal(store);
     }
 }
+
+#[test]
+fn repair_finds_an_entry_whose_update_follows_it_by_any_distance() {
+    for (extra_disk_count, is_index_removed) in [(0, false), (0, true), (2, false)] {
+        let platform = SimulatedPlatform::new(0, &DISK_NAMES);
+        let position = BatchPosition { incarnation: 1, boot_id: 0, journal_sequence: 0 };
+        let mut provider = Provider { platform, extra_disk_count, buckets: Vec::new(), position };
+        let config = StoreConfig { segment_bytes: 2 << 20, move_window_bytes: u64::MAX, ..provider.build_config() };
+        let mut store = Store::open(config).unwrap();
+        let [mut slow, mut busy] = [0, 1].map(ModelBucket::new);
+        slow.save(&mut store, &[100]);
+        slow.vote(&mut store, &[1000]).unwrap();
+        for index in 0..32 {
+            busy.save(&mut store, &[1 << 20]);
+            store.sync_journal().unwrap();
+            // A check extends to the end of a footer, and these few records would all share one.
+            if index == 4 {
+                store.write_footers().unwrap();
+            }
+        }
+        slow.commit(&mut store).unwrap();
+        store.close();
+        let (id, blob) = (slow.id, &slow.entries[1].blob);
+        let has_blob = |bytes: &Vec<u8>| bytes.windows(blob.len()).any(|window| window == &blob[..]);
+        let (path, _) = provider.list_files("journal").into_iter().find(|(_, bytes)| has_blob(bytes)).unwrap();
+        provider.buckets = vec![slow, busy];
+        provider.remove_entry(path);
+        if is_index_removed {
+            provider.remove_entry("/first/data/index");
+        }
+        let store = provider.open_store();
+        assert!(!store.has_lost_state());
+        assert!(provider.repair_store(&store).contains(&(id, 1)), "{extra_disk_count} extra disks");
+        provider.get_bucket(&id).verify(&store).unwrap();
+    }
+}
