@@ -5,6 +5,7 @@ mod process;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use bucketlog_ledger::LedgerConfig;
@@ -19,6 +20,9 @@ pub(crate) use self::process::PARENT_PID_VARIABLE;
 use self::process::build_runtime;
 pub use self::process::{prepare_process, raise_open_file_limit};
 use crate::files::check_public_address;
+
+/// How long a provider that has closed its store waits for its other disk operations before it exits.
+const BLOCKING_TASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Runs the ledger node of `config_file` until SIGTERM. Call it from the main thread, outside any runtime.
 pub fn run_ledger_node(config_file: &Path) -> Result<()> {
@@ -68,5 +72,9 @@ pub fn run_provider_node_with<F: Future<Output = Result<()>>>(
         "the `operator` certificate in {} is not for this provider key and network; check key_file and network_file",
         config_file.display()
     );
-    build_runtime(config.threads)?.block_on(async { run_provider(config, key, genesis).await })
+    let runtime = build_runtime(config.threads)?;
+    let result = runtime.block_on(async { run_provider(config, key, genesis).await });
+    // An active store is closed by now. A read-only start may still rebuild the index, and a read may hang on a bulk disk.
+    runtime.shutdown_timeout(BLOCKING_TASK_TIMEOUT);
+    result
 }

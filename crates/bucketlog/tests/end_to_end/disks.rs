@@ -1,9 +1,11 @@
 //! The disk procedures of docs/reference/runbook.md, and released providers with an extra disk.
 
 use std::fs;
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
-use bucketlog::cluster::{Cluster, ClusterOptions, Role};
+use bucketlog::cluster::{Cluster, ClusterOptions, Role, Signal};
 use serde_json::Value;
 
 use crate::harness::{TestCluster, User, block_on, generate_bytes, wait_until};
@@ -148,4 +150,19 @@ fn released_providers_with_an_extra_disk_open_whole_and_are_converted() {
             }
         }
     }
+}
+
+#[test]
+fn provider_exits_at_sigterm_while_its_store_is_still_opening() {
+    let cluster = TestCluster::start_minimal();
+    let node = cluster.cluster.get_node(NAME).unwrap();
+    cluster.kill_node(NAME);
+    // The start blocks when it opens this file, as it does for the duration of an index rebuild.
+    let status = Command::new("mkfifo").arg(node.data_directory().join("truncated-logs")).status();
+    assert!(status.unwrap().success());
+    cluster.cluster.spawn_node(NAME).unwrap();
+    wait_until("the provider listens", || TcpStream::connect(node.http_address).ok());
+    cluster.fetch_page(NAME, "/health");
+    cluster.cluster.signal_node(NAME, Signal::TERM).unwrap();
+    wait_until("the provider exits", || cluster.cluster.get_pid(NAME).unwrap().is_none().then_some(()));
 }
