@@ -103,6 +103,22 @@ async fn copy_with_any_flipped_bit_is_rejected() {
     }
 }
 
+#[tokio::test]
+async fn copy_with_any_length_field_and_file_length_is_rejected() {
+    let fixture = Fixture::new();
+    fixture.append_byte(Durability::Strict).await.unwrap();
+    // The decoder branches only on these two lengths and on the hash.
+    for file_length in 1..64 {
+        for length_field in (0..64).chain([i32::MAX as u32, u32::MAX - 44, u32::MAX - 12, u32::MAX]) {
+            let mut bytes = [&[1; 8][..], &length_field.to_le_bytes(), &[7; 52]].concat();
+            bytes.truncate(file_length);
+            fixture.write_copies([&bytes, &bytes]);
+            let result = fixture.read_length().await;
+            assert!(matches!(result, Err(StateError::Damaged { .. })), "{length_field} in {file_length} bytes");
+        }
+    }
+}
+
 #[cfg(unix)]
 #[tokio::test]
 async fn unreadable_copy_loses_nothing_and_is_replaced() {

@@ -180,6 +180,20 @@ fn disk_reads_of_one_source_follow_the_disk_and_do_not_refuse_another() {
 }
 
 #[test]
+fn disk_that_serves_no_read_refuses_further_sources() {
+    let mut server = Server::new();
+    for source in 0..6000 {
+        let read = Work::from_read(source, true);
+        if server.controller.try_admit_read(read, server.now_us) {
+            server.queue.push_back(server.controller.start_work(read, server.now_us));
+        }
+        server.run_step(0);
+    }
+    assert!(server.queue.len() <= 2048, "{} reads wait", server.queue.len());
+    assert!(!server.controller.try_admit_read(Work::from_read(6000, true), server.now_us));
+}
+
+#[test]
 fn light_streams_of_one_source_leave_a_share_for_another() {
     for blob_length in [0, 1 << 20] {
         let mut server = Server::new();

@@ -102,8 +102,10 @@ fn full_queue_drops_only_its_own_class_until_it_drains() {
     let mut encoder = LinkEncoder::default();
     for message in [build_forward(&[1 << 20]), build_forward(&[10_000]), build_grant(1)] {
         let old_byte_count = encoder.count_unsent_bytes();
-        while encoder.push_message(&message, None, 0) {}
-        assert_eq!((encoder.count_unsent_bytes() - old_byte_count) >> 20, 16);
+        assert!(encoder.push_message(&message, None, 0));
+        let message_bytes = encoder.count_unsent_bytes() - old_byte_count;
+        let accepted_count = 1 + (0..).take_while(|_| encoder.push_message(&message, None, 0)).count();
+        assert_eq!(accepted_count, (16usize << 20).div_ceil(message_bytes));
     }
     assert!(!encoder.push_notice(&[]));
     take_batch(&mut encoder, 1);

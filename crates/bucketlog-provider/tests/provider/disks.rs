@@ -232,6 +232,16 @@ async fn old_extra_directory_loses_no_state_and_its_volume_stays_usable() {
     assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
     assert!(bucket.read_blobs(&cluster.connect_provider(0), 1).await == [&blob[..]]);
     assert!(read_files(&extra_directory) == expected_files);
+
+    // While the old copy is in use, the peers supply the blob that it lacks.
+    cluster.stop_provider(0);
+    fs::rename(&extra_directory, &volume).and_then(|()| fs::rename(&snapshot, &extra_directory)).unwrap();
+    for index in [1, 2, 0] {
+        cluster.start_provider(index).await;
+    }
+    cluster.wait_for_metric(0, "repaired_entries_total", 1).await;
+    assert!(bucket.read_blobs(&cluster.connect_provider(0), 1).await == [&blob[..]]);
+    assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use super::block::BlockCursor;
 use super::manifest::Run;
 use super::run_writer::RunWriter;
 use super::tiers::Merge;
-use super::{Key, KeyHasher, MergeLimits, MergeScope, Tree};
+use super::{BucketKey, Key, KeyHasher, MergeLimits, MergeScope, Tree};
 use crate::platform::{Platform, SimulatedPlatform};
 
 type Rows = BTreeMap<Key, Vec<u8>>;
@@ -157,16 +157,22 @@ fn short_scans_of_a_log_match_a_map_during_a_merge() {
         add_run(&tree, &mut expected, (0..[20, 5000][run_index as usize % 2]).map(draw_row).collect());
     }
     tree = reopen_tree(&platform);
-    let mut scan_rows = |tree: &mut Tree| {
-        for build_key in [Key::for_entry, Key::for_extent].repeat(500) {
+    let mut scan_rows = |tree: &Tree, build_key: fn(BucketKey, u64) -> Key| {
+        let previous_count = platform.get_counts("disk").read_count;
+        for _ in 0..500 {
             let (log, start) = (logs[random.random_range(0..3)], random.random_range(0..210_000));
             let range = build_key(log, start)..=build_key(log, start + random.random_range(0..100));
             let rows = tree.list_rows(&range).map(Result::unwrap).map(|(key, value)| (key, value.to_vec()));
             assert!(rows.eq(expected.range(range.clone()).map(|(key, value)| (*key, value.clone()))), "{range:?}");
         }
+        (platform.get_counts("disk").read_count - previous_count) / 500
     };
-    scan_rows(&mut tree);
-    merge_runs(&mut tree, 0..10, 500 << 10, scan_rows);
+    scan_rows(&tree, Key::for_extent);
+    let read_count = scan_rows(&tree, Key::for_entry);
+    assert!(read_count < 20, "a scan takes {read_count} reads");
+    merge_runs(&mut tree, 0..10, 500 << 10, |tree| {
+        _ = [Key::for_entry, Key::for_extent].map(|key| scan_rows(tree, key))
+    });
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! One fault at each I/O step of seeded workloads, on simulated disks.
 
+use std::path::Path;
 use std::time::Duration;
 
 use bucketlog_proof::{BatchPosition, NetworkId, PublicKey};
 use bucketlog_protocol::{Storage, StorageError};
-use bucketlog_store::platform::{Fault, Platform, SimulatedPlatform};
+use bucketlog_store::platform::{Caching, Fault, Platform, SimulatedPlatform};
 use bucketlog_store::{BackgroundTask, OpenError, Store, StoreConfig, is_disk_full};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -114,6 +115,41 @@ impl Run {
         self.run_process(OPERATION_COUNT / 12)
     }
 
+    /// Puts every second segment of the closed store on an extra disk, as releases up to 0.3 did.
+    fn stripe_journal(&self) {
+        let open_directory = |path: &str| self.platform.open_directory(path.as_ref()).unwrap();
+        let write_file = |directory: &str, name: &str, bytes: &[u8]| {
+            let directory = open_directory(directory);
+            directory.remove_file(name).ok();
+            let mut file = directory.create_file(name, Caching::Buffered).unwrap();
+            file.write_at(bytes, 0).and_then(|()| file.sync()).and_then(|()| directory.sync()).unwrap();
+        };
+        let (files, journal) = (self.platform.read_files(), open_directory("/first/data/journal"));
+        let disk_list = String::from_utf8_lossy(&files[Path::new("/first/data/disks")]).replace(" bulk", "");
+        ["disks", "disks.copy"].into_iter().for_each(|name| write_file("/first/data", name, disk_list.as_bytes()));
+        for name in ["/second", "/third"] {
+            self.platform.create_directory(&Path::new(name).join("journal")).unwrap();
+            open_directory(name).sync().unwrap();
+        }
+        let segments = files.iter().filter(|(path, _)| path.starts_with(journal.path()) && path.extension().is_some());
+        for (path, bytes) in segments.rev().step_by(2) {
+            let name = path.file_name().unwrap().to_str().unwrap();
+            write_file("/second/journal", name, bytes);
+            journal.remove_file(name).and_then(|()| journal.sync()).unwrap();
+        }
+    }
+
+    fn count_striped_segments(&self) -> usize {
+        self.platform.read_files().keys().filter(|path| path.starts_with("/second/journal")).count()
+    }
+
+    /// Runs a start on a journal that spans two disks, and one after a power loss.
+    fn run_striped_workload(&mut self) -> Result<(), StorageError> {
+        self.run_process(OPERATION_COUNT / 6)?;
+        self.platform.cut_power();
+        self.run_process(OPERATION_COUNT / 12)
+    }
+
     /// Interrupts the recovery as well, and then compares every read with the model.
     fn verify_recovery(&mut self) {
         let fault = [Fault::PowerLoss, Fault::Kill][self.random.random_range(0..2)];
@@ -173,6 +209,36 @@ fn io_error_at_each_step_loses_no_durable_write() {
 #[test]
 fn full_disk_at_each_step_loses_no_durable_write() {
     inject_at_each_step(Fault::DiskFull);
+}
+
+#[test]
+fn fault_at_each_step_on_a_journal_that_spans_two_disks_loses_no_durable_write() {
+    let inject_fault = |fault: Fault| {
+        let (seed, mut original) = (fault as u64, Run::new(fault as u64));
+        (0..3).for_each(|_| original.run_process(OPERATION_COUNT / 6).unwrap());
+        original.stripe_journal();
+        let copy_run = || Run {
+            platform: original.platform.copy_disks(seed),
+            random: StdRng::seed_from_u64(seed),
+            history: original.history.clone(),
+            positions: original.positions.clone(),
+            ..original
+        };
+        let mut reference = copy_run();
+        let first_step = reference.platform.get_step_count();
+        reference.run_striped_workload().unwrap();
+        assert!(reference.count_striped_segments() < original.count_striped_segments(), "no segment has returned");
+        for step in first_step..reference.platform.get_step_count() {
+            println!("{fault:?} at step {step}");
+            let mut run = copy_run();
+            run.platform.schedule_fault(step, fault);
+            run.run_striped_workload().ok();
+            assert!(run.platform.get_step_count() > step, "the run ended before its fault");
+            run.verify_recovery();
+        }
+    };
+    let faults = [Fault::PowerLoss, Fault::Kill, Fault::IoError, Fault::DiskFull];
+    std::thread::scope(|scope| faults.into_iter().for_each(|fault| _ = scope.spawn(move || inject_fault(fault))));
 }
 
 #[test]
