@@ -37,4 +37,5 @@ at least 15/16 deleted. A range that is refused costs its download of up to 2 Mi
 - A bucket that has grown since the provider filled, or whose missed live blobs exceed the reserve, keeps its deleted blobs there until other space is freed. The log is copied in order.
 - A catch-up takes a provider down to half of its reserve, where it used to stay behind with more.
 - A provider below its deletion reserve no longer helps to finish a decided or contested round.
+- Compaction needs space for what a segment keeps. If that exceeds the free space in every segment, deletions free nothing, and [use up their reserve](bugs/rewrite-and-compaction-overrun-reserve.md).
 - An index that outgrows `data_directory` still stops its provider's writes.

@@ -40,6 +40,8 @@ pub(crate) struct JournalCompactor {
     /// Held during each step. The value is true if the last selection by garbage found a segment.
     pub lock: Mutex<bool>,
     pub written_bytes: AtomicU64,
+    /// The journal position at which the disk would have no space for the running compaction, or `u64::MAX`.
+    pub max_journal_end: AtomicU64,
     /// The time of each recent failure, by the segment's start.
     failure_times: Mutex<BTreeMap<u64, Instant>>,
 }
@@ -47,7 +49,8 @@ pub(crate) struct JournalCompactor {
 impl JournalCompactor {
     pub fn new(config: &StoreConfig) -> Self {
         let (signal, lock, written_bytes, failure_times) = Default::default();
-        Self { budget: DiskBudget::new(config), signal, lock, written_bytes, failure_times }
+        let max_journal_end = AtomicU64::new(u64::MAX);
+        Self { budget: DiskBudget::new(config), signal, lock, written_bytes, max_journal_end, failure_times }
     }
 }
 
@@ -96,8 +99,9 @@ impl Shared {
         failure_times.retain(|_, time| platform.get_monotonic_time() - *time < FAILURE_DELAY);
         let failed_starts = Vec::from_iter(failure_times.keys().copied());
         drop(failure_times);
+        let durable_end = journal.progress.get_durable_sequence();
         let selection = self.select_segments(&failed_starts, &mut is_running);
-        let Some(Selection { positions, disk_index, is_urgent }) = selection else {
+        let Some(Selection { positions, disk_index, is_urgent, remaining_bytes }) = selection else {
             self.flush_obsolete_rows();
             return Ok(false);
         };
@@ -123,7 +127,11 @@ impl Shared {
         let positions = Some(merged).filter(|merged| disk_index == 0 && is_readable(merged)).unwrap_or(start..end);
         let earlier_usage = self.state.global.read().summary.usage.get_usage(&positions);
         let file_bytes = if is_readable(&positions) {
-            self.compact_segments(positions.clone(), disk_index, is_urgent).inspect_err(|error| {
+            let max_journal_end = &self.journal_compactor.max_journal_end;
+            max_journal_end.store(remaining_bytes.map_or(u64::MAX, |bytes| durable_end + bytes), Ordering::Relaxed);
+            let result = self.compact_segments(positions.clone(), disk_index, is_urgent);
+            max_journal_end.store(u64::MAX, Ordering::Relaxed);
+            result.inspect_err(|error| {
                 if !matches!(error, StorageError::Io(error) if is_disk_full(error)) {
                     self.journal_compactor.failure_times.lock().insert(start, platform.get_monotonic_time());
                     self.journal_compactor.signal.request_work();

@@ -21,6 +21,8 @@ pub(crate) struct Selection {
     pub disk_index: usize,
     /// True if the garbage must go faster than the disk's budget allows.
     pub is_urgent: bool,
+    /// The free space that the new file leaves, if that is below `min_free_bytes` in the data directory.
+    pub remaining_bytes: Option<u64>,
 }
 
 struct Candidate {
@@ -62,7 +64,7 @@ impl Shared {
                 true => 0,
                 false => self.select_spill_disk(size).unwrap_or(candidate.segment.disk_index),
             };
-            return Some(Selection { positions: size.0.clone(), disk_index, is_urgent });
+            return Some(Selection { positions: size.0.clone(), disk_index, is_urgent, remaining_bytes: None });
         }
         let moved_ranges = self.load_moved_ranges();
         let is_moved = |positions: &Range<u64>| {
@@ -95,19 +97,28 @@ impl Shared {
                 }
                 positions.end = candidate.positions.end;
             }
-            return Some(Selection { positions, disk_index: 0, is_urgent });
+            return Some(Selection { positions, disk_index: 0, is_urgent, remaining_bytes: None });
         }
         let candidate = match is_full {
             true => select_on_full_disk(config, &candidates, available_bytes),
-            false => select_by_garbage(config, &candidates, *is_running, is_near_bound),
+            false => match select_by_garbage(config, &candidates, *is_running, is_near_bound) {
+                Some(best) if best.segment.disk_index == 0 && best.needed_bytes >= available_bytes => {
+                    select_on_full_disk(config, &candidates, available_bytes)
+                }
+                best => best,
+            },
         };
         *is_running = candidate.is_some();
-        let Some(Candidate { positions, segment, .. }) = candidate else {
+        let Some(Candidate { positions, segment, needed_bytes, .. }) = candidate else {
             let ((positions, _), disk_index) = self.select_spill(&sizes, spare_bytes, |size| is_moved(&size.0))?;
-            return Some(Selection { positions: positions.clone(), disk_index, is_urgent });
+            return Some(Selection { positions: positions.clone(), disk_index, is_urgent, remaining_bytes: None });
         };
+        let remaining_bytes = Some(available_bytes.saturating_sub(*needed_bytes))
+            .filter(|bytes| segment.disk_index == 0 && *bytes < config.min_free_bytes);
+        // Writes may wait for such a compaction.
+        let is_urgent = is_urgent || remaining_bytes.is_some();
         // A segment on a bulk disk stays there until its blobs have moved and the data directory has room.
-        Some(Selection { positions: positions.clone(), disk_index: segment.disk_index, is_urgent })
+        Some(Selection { positions: positions.clone(), disk_index: segment.disk_index, is_urgent, remaining_bytes })
     }
 
     /// Returns true if `data_directory` approaches twice the live bytes, as it does with small blobs.

@@ -111,7 +111,8 @@ impl Storage for Store {
 }
 
 impl Store {
-    /// Returns the free space that remains once every appended record is written, and the index is flushed.
+    /// Returns the free space that remains once every appended record is written, the index is flushed, and a running
+    /// compaction has written its file.
     fn count_unclaimed_bytes(&self) -> u64 {
         let journal = &self.shared.journal;
         if journal.is_disk_full.load(Ordering::Relaxed) {
@@ -119,7 +120,9 @@ impl Store {
         }
         let unchecked_bytes = journal.get_end().saturating_sub(journal.checked_sequence.load(Ordering::Acquire));
         let unflushed_bytes = self.shared.state.unflushed_bytes.load(Ordering::Relaxed) as u64;
-        journal.available_bytes.load(Ordering::Relaxed).saturating_sub(unchecked_bytes + unflushed_bytes)
+        let max_end = self.shared.journal_compactor.max_journal_end.load(Ordering::Relaxed);
+        let free_bytes = journal.available_bytes.load(Ordering::Relaxed).saturating_sub(unchecked_bytes);
+        free_bytes.min(max_end.saturating_sub(journal.get_end())).saturating_sub(unflushed_bytes)
     }
 
     /// Replaces the stored copy of the bucket's entry at `sequence`. Returns false, and writes nothing, unless

@@ -1,5 +1,6 @@
 //! Accepts entries from clients and peers into a bucket's queue.
 
+use bucketlog_proof::limits::MAX_ROUND_BYTES;
 use bucketlog_proof::{Authenticators, Digest, Entry, EntryHeader, EntryKind, ProviderId, SignedEntry, VerifyError};
 
 use super::Bucket;
@@ -261,12 +262,18 @@ pub(super) fn fits_deletion_reserve<'a>(
     context: &Context<impl Storage>,
     mut entries: impl Iterator<Item = &'a SignedEntry>,
 ) -> bool {
-    let is_admitted = |header: &EntryHeader| {
-        header.kind != EntryKind::Blob
-            || (header.precedes_deletion()
-                && (header.blob_length <= MAX_DELETION_RECORD_BYTES || context.storage.has_rewrite_reserve()))
+    let (storage, mut rewritten_bytes) = (&context.storage, 0);
+    let mut is_admitted = |header: &EntryHeader| {
+        let is_blob = header.kind == EntryKind::Blob;
+        if is_blob && header.blob_length > MAX_DELETION_RECORD_BYTES {
+            rewritten_bytes += u64::from(header.blob_length);
+        }
+        !is_blob || header.precedes_deletion()
     };
-    context.storage.has_deletion_reserve() && entries.all(|signed| is_admitted(&signed.entry.header))
+    storage.has_deletion_reserve()
+        && entries.all(|signed| is_admitted(&signed.entry.header))
+        && (rewritten_bytes == 0
+            || storage.has_rewrite_reserve() && storage.has_deletion_room(rewritten_bytes.min(MAX_ROUND_BYTES as u64)))
 }
 
 fn to_refusal(error: VerifyError) -> Refusal {

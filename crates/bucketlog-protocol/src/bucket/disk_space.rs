@@ -86,7 +86,9 @@ impl Bucket {
         let Ok(end) = range.verify(checkpoint, size) else { return false };
         let (stored_bytes, original_bytes) =
             (count_stored_bytes(entry_count, blob_bytes), end.byte_count.saturating_sub(self.end.byte_count));
-        let is_admitted = context.storage.has_deletion_room(stored_bytes)
+        // A copy that frees nothing leaves most of the remaining reserve to deletions.
+        let factor = if target.live_byte_count < self.checkpoint.live_byte_count { 1 } else { DELETION_RESERVE_FACTOR };
+        let is_admitted = context.storage.has_deletion_room(stored_bytes * factor)
             && (end.frontier.size() == target.size
                 || stored_bytes.saturating_mul(DELETED_RANGE_FACTOR) <= original_bytes);
         self.refused_deleted_bytes = if is_admitted { 0 } else { count_deleted_bytes(target) };

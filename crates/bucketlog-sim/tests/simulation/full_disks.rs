@@ -219,3 +219,17 @@ fn full_primary_copies_nothing_for_a_round_if_the_missed_blobs_exceed_its_reserv
     script.providers[B].disk.0.borrow_mut().is_full = false;
     assert!(matches!(script.wait_for_outcome(request_index), Outcome::Saved { .. }));
 }
+
+#[test]
+fn large_blob_of_a_rewrite_uses_the_deletion_reserve_only_if_it_fits() {
+    for (reserve_bytes, expected_size) in [(100_000, 0), (1 << 20, 1)] {
+        let mut script = Script::start_honest();
+        fill_disk(&mut script, B, Reserve::Deletions(reserve_bytes));
+        let bucket = script.bucket;
+        let entry = script.create_rewritten_entry(bucket, 200_000);
+        let request_index = script.start_write(entry, WriteOptions { first_provider: Some(A), ..Default::default() });
+        assert!(matches!(script.wait_for_outcome(request_index), Outcome::Saved { .. }));
+        script.run_for(5 * SECOND_US);
+        assert_eq!(script.get_stored_counts(B).0, expected_size, "reserve_bytes {reserve_bytes}");
+    }
+}

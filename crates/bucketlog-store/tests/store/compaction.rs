@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::{fs, io};
 
 use bucketlog_proof::Entry;
-use bucketlog_protocol::LogReader;
+use bucketlog_protocol::{LogReader, Storage};
 use bucketlog_store::platform::{FileWriter, Interceptor, intercept_platform};
 use bucketlog_store::{ScrubCursor, Store};
 
@@ -282,13 +282,13 @@ fn scrub_pass_over_small_entries_takes_the_steps_that_its_size_predicts() {
     assert!((0..21).any(|_| store.scrub_entries(&mut cursor, step_bytes).unwrap().is_pass_complete));
 }
 
-/// Blocks the creation of each compacted file while its flag is set, and counts those files.
+/// Blocks the creation of each compacted file while its flag is set, and counts those files. The second field is the free space.
 #[derive(Clone, Debug, Default)]
-struct BlockedCompaction(Arc<(AtomicBool, AtomicUsize)>);
+struct BlockedCompaction(Arc<(AtomicBool, AtomicUsize)>, Option<u64>);
 
 impl Interceptor for BlockedCompaction {
     fn get_available_bytes(&self, _directory: &Path) -> io::Result<u64> {
-        Ok(u64::MAX)
+        Ok(self.1.unwrap_or(u64::MAX))
     }
 
     fn wrap_segment(&self, path: &Path, file: Box<dyn FileWriter>) -> Box<dyn FileWriter> {
@@ -315,4 +315,32 @@ fn footers_are_written_while_a_compaction_is_blocked() {
     is_blocked.store(false, Ordering::Relaxed);
     store.compact_journal().unwrap();
     bucket.verify(&store).unwrap();
+}
+
+#[test]
+fn compaction_on_a_full_disk_claims_the_space_of_its_output() {
+    // In the second case, only the output takes the disk below `min_free_bytes`.
+    [7_000_000, 8_500_000].into_iter().for_each(check_claimed_space);
+}
+
+fn check_claimed_space(available_bytes: u64) {
+    let (mut disk, interceptor) =
+        (TestDisk::without_flushes(), BlockedCompaction(Arc::default(), Some(available_bytes)));
+    let (is_blocked, file_count) = &*interceptor.0;
+    (disk.config.platform, disk.config.min_free_bytes) = (intercept_platform(interceptor.clone()), 8_000_000);
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    bucket.save(&mut store, &[500_000; 8]);
+    store.sync_journal().unwrap();
+    store.compact_journal().unwrap();
+    let previous_count = file_count.load(Ordering::Relaxed);
+    is_blocked.store(true, Ordering::Relaxed);
+    bucket.delete(&mut store, 0..4).unwrap();
+    wait_until(|| file_count.load(Ordering::Relaxed) > previous_count);
+    // The reserve is 4 MB, and the output has 2 MB.
+    wait_until(|| store.has_room(available_bytes - 6_500_000));
+    let has_room = store.has_room(available_bytes - 5_000_000);
+    is_blocked.store(false, Ordering::Relaxed);
+    assert!(!has_room);
+    store.compact_journal().unwrap();
+    wait_until(|| store.has_room(available_bytes - 5_000_000));
 }

@@ -64,6 +64,21 @@ fn full_disk_frees_deleted_blobs_below_a_fifth_of_the_journal() {
     bucket.verify(&store).unwrap();
 }
 
+/// An expected failure. See `journal/bugs/rewrite-and-compaction-overrun-reserve.md`.
+#[test]
+#[should_panic(expected = "the deleted blob still takes space")]
+fn full_disk_frees_a_deleted_blob_of_a_segment_that_exceeds_its_free_space() {
+    let mut disk = TestDisk::new();
+    (disk.config.segment_bytes, disk.config.min_deleted_bytes) = (1 << 30, 100_000);
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    bucket.save(&mut store, &[200_000; 10]);
+    disk.lock_faults().available_bytes = Some(1_000_000);
+    bucket.delete(&mut store, 0..1).unwrap();
+    store.sync_journal().unwrap();
+    store.compact_journal().unwrap();
+    assert!(!disk.contains_pattern(&bucket.entries[0].blob[..32]), "the deleted blob still takes space");
+}
+
 fn count_files(path: &Path) -> usize {
     fs::read_dir(path).unwrap().count()
 }
