@@ -35,10 +35,11 @@ Each flush starts from a fresh checkpoint, so no text that was typed after the m
 
 ## Costs
 
-None was measured.
+Only the second was measured.
 
 - A save in a shared folder takes one more round trip. A handle saves a folder's edits one at a time instead of eight, and each suspends the handle's own uploads if one of their packs precedes it.
-- While another device uploads to the folder, a save takes five records, each with the note's text of up to 64 KiB.
+- While other devices write to the folder, a save takes up to five records, each with the note's text of up to 64 KiB. They use the quota until `rm` or `gc`. With three notes that were saved at once, an
+  independent model-run test measured a median of 0.51 s per save, against 0.14 s before.
 - An edit that restores a file in a folder needs that folder's history, and reads the entry of each removal.
 - The user must copy the text of a refused edit and discard it. That happens after every removal by the user's own devices. It also happens after another user's, if that user has been removed or has
   changed keys since, the folder has been imported, or the removal's entry was deleted over 7 days ago.

@@ -11,6 +11,7 @@ Status: fixed for a file that has kept its contents or its name. Rank 1. An inde
 **Rejected.** Refusing every conflict between the user's devices would end conflict copies of shared notes. `sync` could look for the old inode number, but a file system gives that to the next new file after an editor's atomic save.
 
 **Limit.** If the file has also changed both its name and its contents, or has left the synchronized directory, the logs equal those of an edit of that path. The edit then causes a conflict copy in the folder.
+`tests/known-bugs/1-bindings/members-read-edit-after-sync-replaces-moved-note.py` is the expected failure.
 
 **Cost.** A conflict in a shared folder loads that folder's history, and reads one entry per writing device. A conflict with the user's own device also needs the vault and all other folders, and fails after a `cp -p` of the note.
 

@@ -6,7 +6,9 @@ Status: fixed. Rank 3. Promise: F4. An independent model-run test saw it twice.
 
 **Cause.** A removal or rename drops the path's bases from the put state, so that the next `put` stores the file again. That also applied once the path had other contents.
 
-**Fix.** `recover_lost_bases` finds such a file's base in the history, also for the put state. `put` lists the file as outdated.
+**Fix.** A replaced destination keeps its bases. In the other cases, `recover_lost_bases` finds the file's base among the restorable versions. `put` lists the file as outdated.
+
+**Wrong guess.** At first any version counted, so `put` skipped a file whose only copy `rm` had deleted. `put_stores_a_deleted_file_again_although_its_path_has_other_contents` covers that.
 
 **Cost.** None.
 

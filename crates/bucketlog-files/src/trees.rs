@@ -126,8 +126,9 @@ impl Vault {
         self.cache_saved_write().await;
         self.store_snapshot_if_due().await;
         drop(id);
-        for (hooks, root) in removed_roots.iter().filter_map(|root| hooks.zip(*root)).filter(|_| report.is_some()) {
-            hooks.finish_rename(self, root).await;
+        // A replaced destination is edited, and keeps its bases.
+        if let Some(hooks) = hooks.filter(|_| options.is_rename && report.is_some()) {
+            hooks.finish_rename(self, source).await;
         }
         Ok(report)
     }

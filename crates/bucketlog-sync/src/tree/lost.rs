@@ -71,7 +71,9 @@ pub(super) fn recover_lost_bases(remote: &Catalog, local: &LocalTree, synced: &m
         if !synced.has_lost_base(path) || synced.get_intent(path).is_some() || is_put_state && !is_replaced() {
             continue;
         }
-        let summaries = remote.list_summaries(path);
+        let mut summaries = remote.list_summaries(path);
+        // After `rm`, the bucket no longer has the contents that `put` would skip.
+        summaries.retain(|summary| !is_put_state || summary.is_restorable || summary.node.is_none());
         let versions = summaries.iter().rev().filter_map(|summary| Some((summary.number, summary.node?)));
         let first_unsynced_version = synced.get_first_unsynced_version(path);
         let synced_version = versions.clone().map(|(number, _)| number).find(|number| *number < first_unsynced_version);

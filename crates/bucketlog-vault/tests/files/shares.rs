@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::pin::pin;
 
 use bucketlog_proof::Policy;
-use bucketlog_vault::files::{Attachment, FileError, GarbageOptions};
+use bucketlog_vault::files::{Attachment, FileError, GarbageOptions, Mount};
 use bucketlog_vault::{Keys, RecoveryPhrase};
 use bucketlog_vault_core::catalog::AttachmentChange;
 
@@ -628,9 +628,16 @@ async fn folder_is_renumbered_only_at_a_path_with_earlier_versions() {
     owner.rename_path("new", "trip").await;
     owner.collect_garbage(&GarbageOptions::default()).await.unwrap();
     let device = user.open_device().await;
+    // The folder has had its file at these numbers.
+    let get_range = |mount: Mount| async move {
+        let (log_size, history) = (mount.vault.refresh().await?, mount.vault.list_history(&parse_path("plan")).await?);
+        Ok([history[0].1.number, log_size].map(|number| mount.to_outer_number(number) - 1_000_000_000))
+    };
+    let [start, end] = device.route(&parse_path("trip"), None, get_range).await.unwrap();
+    assert!(numbers.iter().any(|number| !(start..end).contains(number)), "{numbers:?} {start}..{end}");
     for (index, mut number) in numbers.into_iter().enumerate() {
-        if let Err(error) = device.read_text("trip/plan", Some(number)).await {
-            // The folder has had the same number.
+        if (start..end).contains(&number) {
+            let error = device.read_text("trip/plan", Some(number)).await.unwrap_err();
             number += 2_000_000_000;
             assert!(error.to_string().contains(&format!("{number} for what had the path")), "{error}");
         }

@@ -620,6 +620,8 @@ async fn edit_in_a_shared_folder_is_saved_although_a_member_precedes_each_record
         assert_eq!(member.read_files().await, ["trip/note=concurrent", "trip/other=other"]);
         if moves_note {
             assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+            let expected = ["note=public", "template=first", "trip/note=concurrent", "trip/other=other"];
+            assert_eq!(phone.read_files().await, expected);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use bucketlog_vault::files::{MoveConditions, NamespaceSyncSession, SkipReason};
+use bucketlog_vault::files::{GarbageOptions, MoveConditions, NamespaceSyncSession, SkipReason};
 use itertools::iproduct;
 
 use crate::support::parse_path;
@@ -456,6 +456,7 @@ async fn put_of_an_unchanged_file_keeps_a_save_through_a_temporary_file() {
                 let destination_version = laptop.get_item(&remote).map(|item| item.version);
                 let conditions = MoveConditions { source_version, destination_version, is_strict: false };
                 laptop.rename_tree_if(&parse_path(&temporary), &remote, conditions).await.unwrap().unwrap();
+                laptop.collect_garbage(&GarbageOptions { keep_count: Some(0), ..Default::default() }).await.unwrap();
             }
             "rename" => _ = laptop.rename_path(&path, &temporary).await,
             _ => _ = laptop.remove_tree(&remote).await.unwrap(),
@@ -470,6 +471,18 @@ async fn put_of_an_unchanged_file_keeps_a_save_through_a_temporary_file() {
             assert_eq!(report.skipped[0].reason, SkipReason::Outdated);
         }
     }
+}
+
+#[tokio::test]
+async fn put_stores_a_deleted_file_again_although_its_path_has_other_contents() {
+    let (_, [laptop, desktop, _]) = create_devices(&["note=note"]).await;
+    laptop.device.write_local("source", "local");
+    let (local, remote) = (laptop.device.get_path("source"), parse_path("file"));
+    laptop.run_put(&local, &remote).await.unwrap().into_result().unwrap();
+    laptop.delete_tree(&remote).await.unwrap();
+    desktop.write_text("file", "other").await;
+    assert_eq!(laptop.run_put(&local, &remote).await.unwrap().into_result().unwrap().conflicts.len(), 1);
+    assert_eq!(desktop.read_text("file", None).await.unwrap(), "local");
 }
 
 #[tokio::test]
