@@ -8,6 +8,8 @@ Status: fixed. Rank 1. An independent model-run test found it.
 
 **Fix.** A record that replaces a file by a file is no removal. [Every later removal is checked](../moves-between-buckets.md), so after a `DELETE` and a `PUT` by the user the edit fails.
 
+**Regression.** At first that included the replacement of the file's directory, so a private edit entered the share of the other directory. `edit_in_a_replaced_directory_enters_no_share_of_its_replacement` failed without the exception.
+
 **Cost.** None.
 
 **Test.** `documents::identity::edit_follows_its_file_after_a_save_through_a_temporary_file`, which failed without the fix.

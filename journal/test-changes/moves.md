@@ -16,3 +16,5 @@ The check by the removal's author, and the refusal of ambiguous version numbers,
 | `edit_that_is_in_flight_during_a_move_out_of_a_shared_folder_makes_the_later_edits_fail` | Its successor `..._fails` also requires that the edit in flight has no effect. `edit_in_a_shared_folder_is_saved_although_a_member_precedes_each_record` keeps the earlier assertion for the fifth attempt. |
 | `edit_fails_after_sync_has_found_its_file_both_moved_and_changed` | It has five more cases. |
 | `shares::folder_is_renumbered_only_at_a_path_with_earlier_versions` | A private file's old number must be refused exactly if the folder has had its file at that number. The number in that message must then restore the same text. |
+
+`accepted-history-loss-undoes-rm.py` moved to `fixed/`. It required exit code 0 of `sync`, and now requires 1, the message, and the file on the disk only. Its control still requires 0.

@@ -9,8 +9,8 @@ use super::resolution::UNKNOWN_VERSION;
 use crate::catalog::{Overwrite, PathRemoval};
 use crate::error::{FileError, Result};
 use crate::log::read_entry;
-use crate::queue::EditorState;
-use crate::{Author, Location, Presence, Timestamp, Vault, VaultPath};
+use crate::queue::{EditorState, ShareScope};
+use crate::{Author, Presence, Timestamp, Vault, VaultPath};
 
 /// The user who has appended an entry of a shared folder.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,15 +49,15 @@ impl Vault {
         Ok(false)
     }
 
-    /// Returns true if the user may have taken the file of `location` out of this shared folder, and given its path to another.
-    pub(super) async fn is_possible_substitution(&self, location: &Location) -> Result<bool> {
-        let scope = self.0.get_queue()?.scope.as_ref();
-        let Some(scope) = scope.filter(|_| location.presence == Presence::Stored) else { return Ok(false) };
+    /// Returns true if the user may have taken the file of `state` out of this shared folder, and given its path to another.
+    pub(super) async fn is_possible_substitution(&self, state: &EditorState) -> Result<bool> {
+        let (scope, start) =
+            (self.0.get_queue()?.scope.as_ref(), state.own_location.as_ref().unwrap_or(&state.location));
+        let is_stored = |scope: &&ShareScope| start.share == Some(scope.id) && start.presence == Presence::Stored;
+        let Some(scope) = scope.filter(is_stored) else { return Ok(false) };
         self.refresh_history().await?;
-        let (mut overwrites, summaries) = {
-            let catalog = &self.0.state.read().catalog;
-            (catalog.list_overwrites(&location.path, location.version), catalog.list_summaries(&location.path))
-        };
+        let mut file = self.0.state.read().catalog.list_file_versions(start);
+        let overwrites = &mut file.overwrites;
         let get_device = |overwrite: &Overwrite| overwrite.writer.map(|(device, _)| device);
         // One entry of each device shows its user.
         for (device, number) in BTreeMap::from_iter(overwrites.iter().map(|item| (get_device(item), item.number))) {
@@ -71,8 +71,7 @@ impl Vault {
         let report_closure =
             || FileError::InvalidInput(format!("the namespace of the shared folder {} is closed", scope.path));
         let namespace = scope.namespace.upgrade().ok_or_else(report_closure)?;
-        let nodes = Vec::from_iter(summaries.into_iter().filter_map(|summary| summary.node));
-        namespace.has_possible_copy(scope.id, (&location.path, &nodes), &overwrites).await
+        namespace.has_possible_copy(scope.id, &file).await
     }
 
     /// Returns true if the record `number`, or a later one, is dated before `time`. It needs the history.

@@ -252,9 +252,9 @@ impl Vault {
         let base = self.0.find_base(edit, &state);
         let has_left = match &state.removal {
             Some(removal) => self.is_possible_departure(&state, removal).boxed().await?,
-            None => base.is_none() && self.is_possible_substitution(&state.location).boxed().await?,
+            None => false,
         };
-        if has_left {
+        if has_left || base.is_none() && self.is_possible_substitution(&state).boxed().await? {
             let path = self.0.to_outer_path(path);
             return Err(FileError::InvalidInput(format!(
                 "one of your devices may have moved {path} out of its shared folder, or removed it, so its edit is not saved \

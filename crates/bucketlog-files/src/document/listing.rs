@@ -10,7 +10,7 @@ use super::SaveState;
 use super::resolution::Resolution;
 use crate::catalog::PathRemoval;
 use crate::error::{FileError, Result};
-use crate::queue::{Move, QueuedEdit};
+use crate::queue::{EditorState, Move, QueuedEdit};
 use crate::{Content, ContentId, Location, Namespace, Vault, VaultPath, Version};
 
 /// The content ID and the state of each path. A queued removal has no content ID.
@@ -33,6 +33,8 @@ pub(super) struct LocatedEdit {
     pub location: Option<Location>,
     /// The `EditorState::removal` that belongs to `location`.
     pub removal: Option<PathRemoval>,
+    /// Likewise `EditorState::own_location`.
+    pub own_location: Option<Location>,
     /// True if the handle's next flush resolves the edit.
     pub is_assigned: bool,
     is_acknowledged: bool,
@@ -212,13 +214,16 @@ impl Vault {
             match result {
                 Ok(edit) => {
                     let (is_assigned, is_acknowledged) = (self.0.is_assigned(&edit), acknowledged.contains(&edit.id));
-                    if let Some((path, location, removal)) = self.locate_edit(&edit, &moves, &mut shares).await {
+                    if let Some((path, location, (removal, own_location))) =
+                        self.locate_edit(&edit, &moves, &mut shares).await
+                    {
                         located.edits.push(LocatedEdit {
                             key,
                             edit,
                             path,
                             location,
                             removal,
+                            own_location,
                             is_assigned,
                             is_acknowledged,
                         });
@@ -234,15 +239,16 @@ impl Vault {
         if self.0.is_assigned(edit) { Some(self.clone()) } else { shares.open_share(edit.get_share()?).await }
     }
 
-    /// Returns [`LocatedEdit::path`], [`LocatedEdit::location`] and [`LocatedEdit::removal`].
+    /// Returns [`LocatedEdit::path`], [`LocatedEdit::location`], and [`LocatedEdit::removal`] with [`LocatedEdit::own_location`].
     async fn locate_edit(
         &self,
         edit: &QueuedEdit,
         moves: &[Move],
         shares: &mut OpenShares<'_>,
-    ) -> Option<(VaultPath, Option<Location>, Option<PathRemoval>)> {
+    ) -> Option<(VaultPath, Option<Location>, (Option<PathRemoval>, Option<Location>))> {
         let (mut estimate, mut location) = (edit.clone(), edit.state.as_ref().map(|state| state.location.clone()));
-        let mut removal = edit.state.as_ref().and_then(|state| state.removal.clone());
+        let get_departure = |state: &EditorState| (state.removal.clone(), state.own_location.clone());
+        let mut departure = edit.state.as_ref().map(get_departure).unwrap_or_default();
         // A file changes buckets by a move, or once after each by `share` or by the end of a folder.
         for _ in 0..=2 * moves.len() + 2 {
             let Some(vault) = self.open_assigned_vault(&estimate, shares).await else { break };
@@ -250,7 +256,7 @@ impl Vault {
             // Without the history, a file that was renamed long ago seems to be removed.
             let has_moved = |old: &Location| (old.share, &old.path) != (state.location.share, &state.location.path);
             if is_exact || location.as_ref().is_some_and(has_moved) {
-                (location, removal) = (Some(state.location.clone()), state.removal.clone());
+                (location, departure) = (Some(state.location.clone()), get_departure(&state));
             }
             let has_left = state.location.share != vault.0.get_share();
             estimate.state = Some(state);
@@ -258,7 +264,7 @@ impl Vault {
                 break;
             }
         }
-        Some((self.0.get_listed_path(edit, &estimate.state?.location)?, location, removal))
+        Some((self.0.get_listed_path(edit, &estimate.state?.location)?, location, departure))
     }
 }
 

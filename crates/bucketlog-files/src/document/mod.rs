@@ -138,6 +138,7 @@ impl Vault {
                 }
             }
             let removal = last.removal.filter(|_| base.is_some());
+            state.own_location = last.own_location.filter(|_| base.is_some());
             EditorState { is_base_pending: base.is_some(), predecessor: Some(last.key), removal, ..state }
         });
         let QueuedEdit { contents, origin, depth, .. } = last.edit;

@@ -54,6 +54,7 @@ impl Shared {
             revision: 0,
             location,
             anchor: None,
+            own_location: None,
             base,
             is_base_pending: false,
             is_inferred: false,
@@ -160,6 +161,15 @@ impl Shared {
         };
         // This log may have another file at that version, whose renames and shares do not apply to the editor's.
         if has_history && state.anchor.as_ref().is_some_and(is_rolled_back) {
+            // In a folder, each removal and overwrite since the editor was opened may still be its file's departure.
+            if state.location.share.is_some() {
+                let versions = state.location.path.list_ancestors().flat_map(|path| catalog.get_versions(&path));
+                let earlier = versions.filter(|version| version.time < state.open_time).map(|version| version.number);
+                let location = Location { version: earlier.max().unwrap_or(0), ..state.location.clone() };
+                let (root, number) = (location.path.clone(), location.version + 1);
+                state.own_location = Some(location.clone());
+                state.removal = Some(PathRemoval { location, root, number });
+            }
             let commit = resolver.commit.filter(|commit| commit.index > state.saved_index);
             state.location.version = commit.map_or(last_number, |commit| commit.sequence);
             state.location.presence = Presence::Removed;
@@ -251,7 +261,7 @@ impl<'a> Resolver<'a> {
                 (version.number, &version.state, version.time) == (number, &VersionState::Removed, item.time)
             };
             let is_moved = self.replica.catalog.get_versions(removed).iter().any(is_own_removal);
-            is_moved.then_some(EditorState { location: destination, removal: None, ..state })
+            is_moved.then_some(EditorState { location: destination, own_location: None, removal: None, ..state })
         };
         let mut later_moves = moves.iter().filter(|item| item.source.version >= state.location.version);
         let mut state = later_moves.find_map(follow_move).unwrap_or_else(|| {
@@ -297,8 +307,11 @@ impl<'a> Resolver<'a> {
             if let Some(number) = creation.filter(|_| location == state.location) {
                 location.version = number;
             }
-            if std::mem::replace(&mut state.location, location) == state.location {
+            let previous = std::mem::replace(&mut state.location, location);
+            if previous == state.location {
                 break;
+            } else if own_share.is_some() && state.own_location.as_ref().is_none_or(|own| own.share != own_share) {
+                state.own_location = Some(previous);
             }
         }
     }
@@ -409,6 +422,7 @@ fn adopt_commit(state: &mut EditorState, commit: AppliedEdit, content_id: Option
     (state.saved_index, state.base, state.is_base_pending) = (commit.index, content_id, false);
     state.location.version = commit.sequence;
     state.removal.take_if(|_| content_id.is_some());
+    state.own_location.take_if(|_| content_id.is_some());
     state.location.presence = if content_id.is_some() { Presence::Stored } else { Presence::New };
 }
 
@@ -422,7 +436,7 @@ fn adopt_pending_base(state: &mut EditorState, summaries: &[VersionSummary]) {
     let earlier = numbers.clone().rfind(|number| state.is_inferred && *number <= version);
     if let Some(version) = earlier.or_else(|| numbers.clone().find(|number| *number >= version)) {
         (state.location.version, state.location.presence, state.is_base_pending) = (version, Presence::Stored, false);
-        state.removal = None;
+        (state.own_location, state.removal) = (None, None);
     }
 }
 

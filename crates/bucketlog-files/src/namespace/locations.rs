@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use bucketlog_proof::BucketId;
 
 use super::{Mount, Namespace};
-use crate::catalog::{NodeSummary, Overwrite};
+use crate::catalog::FileVersions;
 use crate::error::{FileError, Result};
 use crate::{Attachment, Location, Presence, Share, Vault, VaultPath};
 
@@ -72,19 +72,14 @@ impl Namespace {
     }
 
     /// Returns true if a bucket other than the shared folder `id` [has a possible copy](crate::catalog::Catalog::has_possible_copy) of its
-    /// file `source`.
-    pub(crate) async fn has_possible_copy(
-        &self,
-        id: BucketId,
-        source: (&VaultPath, &[NodeSummary]),
-        overwrites: &[Overwrite],
-    ) -> Result<bool> {
+    /// `file`.
+    pub(crate) async fn has_possible_copy(&self, id: BucketId, file: &FileVersions) -> Result<bool> {
         self.vault().refresh_history().await?;
         {
             let catalog = &self.vault().0.state.read().catalog;
             let attachments = catalog.attachments.list_former().chain(catalog.attachments.get_share(&id));
             let numbers = attachments.filter(|item| item.share.get_id() == id).filter_map(|item| item.number);
-            if catalog.has_possible_copy(source, overwrites, numbers.min().unwrap_or(0)) {
+            if catalog.has_possible_copy(file, numbers.min().unwrap_or(0)) {
                 return Ok(true);
             }
         }
@@ -92,7 +87,7 @@ impl Namespace {
         attachments.retain(|attachment| attachment.share.get_id() != id);
         let has_copy = |mount: Mount| async move {
             mount.vault.refresh_history().await?;
-            Ok(mount.vault.0.state.read().catalog.has_possible_copy(source, overwrites, 0))
+            Ok(mount.vault.0.state.read().catalog.has_possible_copy(file, 0))
         };
         let copies = self.run_in_shares(attachments, has_copy).await;
         if copies.value.contains(&true) {

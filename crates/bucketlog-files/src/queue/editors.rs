@@ -27,6 +27,8 @@ pub(crate) struct EditorState {
     pub location: Location,
     /// The bucket in whose log `location` was found, and its anchor there. An import may have rolled that version back.
     pub anchor: Option<(BucketId, Option<Anchor>)>,
+    /// In a shared folder, where the editor last had its file, if `location` has followed later records.
+    pub own_location: Option<Location>,
     /// The contents that the editor opened or saved last.
     pub base: Option<ContentId>,
     /// True if `base` was only queued when the editor opened it, so the first version with those contents is its file.

@@ -187,12 +187,14 @@ impl Catalog {
     /// Returns true if a deletion has replaced the folder `former` by a directory, and has not discarded that version, wherever
     /// the directory has gone since. It needs the history.
     pub fn has_unfinished_deletion(&self, former: &Attachment) -> bool {
-        let is_detachment = |pair: &[Version]| {
-            (pair[0].number, &pair[0].state) == (pair[1].number, &VersionState::Removed)
-                && Some(pair[1].number) > former.number
-                && pair[1].node().is_some_and(|node| node.is_directory())
+        // Unlike the replacement of a directory by another, it keeps the node.
+        let is_detachment = |[previous, removal, next]: &[Version; 3]| {
+            (removal.number, &removal.state) == (next.number, &VersionState::Removed)
+                && Some(next.number) > former.number
+                && previous.state == next.state
+                && next.node().is_some_and(|node| node.is_directory())
         };
-        self.get_versions(&former.path).windows(2).any(is_detachment)
+        self.get_versions(&former.path).windows(3).flat_map(<&[Version; 3]>::try_from).any(is_detachment)
     }
 
     /// Lists the origin of each current or former share that `is_own`. It needs the history.

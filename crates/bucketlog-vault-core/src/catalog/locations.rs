@@ -109,6 +109,7 @@ impl Catalog {
                     && self.find_content_id(&anchor, number).is_some_and(is_file)
                     && self.find_removed_content_id(&anchor, number).is_some_and(is_file)
                     && find_rename(number).is_none()
+                    && anchor.parent().is_none_or(|parent| !self.list_transitions(&parent).contains(&(number, false)))
             };
             let removals = self.list_transitions(&anchor).into_iter().filter(|(_, exists)| !exists);
             let mut numbers = removals.map(|(number, _)| number).filter(|number| number > version && *number <= end);

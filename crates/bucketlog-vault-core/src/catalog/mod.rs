@@ -25,7 +25,7 @@ pub use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
 pub use self::edits::{AppliedEdit, EditTable};
 pub use self::history::{History, ShareChanges};
 pub use self::locations::{Anchor, Location, PathRemoval, Presence};
-pub use self::overwrites::Overwrite;
+pub use self::overwrites::{FileVersions, Overwrite};
 use self::renames::Rename;
 pub use self::replay::{RecordOrigin, RecordOutcome};
 pub use self::summary::{ContentId, NodeSummary, VersionSummary};

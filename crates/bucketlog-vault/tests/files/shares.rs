@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::pin::pin;
 
 use bucketlog_proof::Policy;
-use bucketlog_vault::files::{Attachment, FileError, GarbageOptions, Mount};
+use bucketlog_vault::files::{Attachment, FileError, GarbageOptions, Mount, MoveConditions};
 use bucketlog_vault::{Keys, RecoveryPhrase};
 use bucketlog_vault_core::catalog::AttachmentChange;
 
@@ -421,7 +421,10 @@ async fn finished_deletion_of_a_folder_is_not_repeated() {
     desktop.write_text("trip/plan", "plan").await;
     let attachment = desktop.share_with("trip", &member, "trip").await;
     desktop.delete_tree(&attachment.path).await.unwrap();
-    desktop.write_text("trip/new", "new").await;
+    let destination_version = Some(desktop.write_text("trip/old", "old").await);
+    let source_version = desktop.write_text("other/new", "new").await;
+    let conditions = MoveConditions { source_version, destination_version, is_strict: false };
+    desktop.rename_tree_if(&parse_path("other"), &attachment.path, conditions).await.unwrap().unwrap();
     assert!(!desktop.vault().0.state.read().catalog.has_unfinished_deletion(&attachment));
     desktop.rename_path("trip", "journey").await;
 }

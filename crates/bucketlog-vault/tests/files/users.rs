@@ -25,6 +25,8 @@ struct ShareBucket {
     entries: Arc<Mutex<Vec<StoredEntry>>>,
     policy: Policy,
     is_deleted: bool,
+    /// The ID of its log after an import.
+    imported_id: Option<BucketId>,
 }
 
 pub struct User {
@@ -57,6 +59,18 @@ impl TestNetwork {
     /// Adds the bucket of a shared folder without members.
     pub fn insert_bucket(&self, id: BucketId, entries: Vec<StoredEntry>) {
         self.0.lock().insert(id, ShareBucket { entries: Arc::new(entries.into()), ..ShareBucket::default() });
+    }
+
+    pub fn read_entries(&self, attachment: &Attachment) -> Vec<StoredEntry> {
+        self.0.lock()[&attachment.share.get_id()].entries.lock().clone()
+    }
+
+    /// Gives the folder another log with `entries`, for the processes that open it afterwards.
+    pub fn import_entries(&self, attachment: &Attachment, entries: Vec<StoredEntry>) {
+        let (mut buckets, access) = (self.0.lock(), &attachment.share.access);
+        let bucket = buckets.get_mut(&attachment.share.get_id()).unwrap();
+        bucket.entries = Arc::new(entries.into());
+        bucket.imported_id = Some(BucketId::derive(&access.owner, access.bucket_index + 1));
     }
 
     fn update_policy(&self, share: &Share, update: impl FnOnce(&mut Policy)) {
@@ -177,7 +191,9 @@ impl Host {
         let bucket = buckets.get(&id).filter(|bucket| !bucket.is_deleted).filter(has_access)?;
         let author = if is_own { Author::Owner } else { Author::Granted(self.identity) };
         let log = self.separate_logs.lock().get(&id).cloned();
-        Some(log.unwrap_or_else(|| self.log.connect_bucket(id, bucket.entries.clone(), author)))
+        Some(log.unwrap_or_else(|| {
+            self.log.connect_bucket(bucket.imported_id.unwrap_or(id), bucket.entries.clone(), author)
+        }))
     }
 }
 

@@ -941,3 +941,96 @@ async fn document_created_before_its_shared_folder_is_open_restores_a_directory_
     save_text(&laptop, &mut laptop.create_document(&parse_path("trip/drafts/new")), "new").await;
     assert_eq!(member.read_files().await, ["trip/drafts/new=new", "trip/later=later"]);
 }
+
+#[tokio::test]
+async fn edit_fails_after_a_rollback_and_a_move_out_of_its_shared_folder() {
+    for is_moved in [true, false] {
+        let (owner, [laptop, _], member) = create_devices().await;
+        laptop.write_text("trip/note", "removed").await;
+        let attachment = laptop.share_with("trip", &member, "trip").await;
+        laptop.remove_tree(&parse_path("trip/note")).await.unwrap();
+        laptop.write_text("trip/note", "first").await;
+        let archive = owner.network.read_entries(&attachment);
+        laptop.write_text("trip/note", "second").await;
+        let mut document = open_document(&laptop, "trip/note").await;
+        owner.network.import_entries(&attachment, archive);
+        let laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+        let phone = owner.open_device().await;
+        if is_moved {
+            phone.rename_path("trip/note", "note").await;
+            assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+        } else {
+            save_text(&laptop, &mut document, "third").await;
+            assert_eq!(phone.read_text("trip/note", None).await.unwrap(), "third");
+        }
+    }
+}
+
+#[tokio::test]
+async fn edit_in_a_replaced_directory_enters_no_share_of_its_replacement() {
+    let (_, [laptop, phone], member) = create_devices().await;
+    let destination_version = Some(phone.write_text("project/note", "private").await);
+    let source_version = phone.write_text("redacted/note", "public").await;
+    let mut document = open_document(&laptop, "project/note").await;
+    let conditions = MoveConditions { source_version, destination_version, is_strict: false };
+    phone.rename_tree_if(&parse_path("redacted"), &parse_path("project"), conditions).await.unwrap().unwrap();
+    phone.share_with("project", &member, "project").await;
+    document.queue_contents("secret").await.unwrap();
+    refresh_all(&laptop).await;
+    laptop.flush_queue().await.unwrap().remove(0).result.unwrap_err();
+    assert_eq!(member.read_files().await, ["project/note=public"]);
+}
+
+/// Runs `script` in the phone's directory, and stores a placeholder in `trip/note`, between two passes of `sync`.
+async fn substitute_note(phone: &UserDevice, script: &str, action: impl Future<Output = ()>) {
+    let mut session = NamespaceSyncSession::new(phone, &phone.device.get_path("local"), &VaultPath::default(), false);
+    session.run_sync().await.unwrap().into_result().unwrap();
+    action.await;
+    phone.device.run_script(&format!("cd local; {script}; printf placeholder > trip/note"));
+    session.run_sync().await.unwrap().into_result().unwrap();
+}
+
+#[tokio::test]
+async fn edit_of_a_substituted_file_fails_after_an_autosave_or_a_members_change() {
+    for case in ["autosave", "remove", "rename"] {
+        let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+        let autosave = async {
+            if case == "autosave" {
+                save_text(&laptop, &mut document, "second").await;
+            }
+        };
+        substitute_note(&phone, "mv trip/note diary", autosave).await;
+        match case {
+            "remove" => _ = member.remove_tree(&parse_path("trip/note")).await.unwrap(),
+            "rename" => _ = member.rename_path("trip/note", "trip/other").await,
+            _ => {}
+        }
+        let path = if case == "rename" { "trip/other" } else { "trip/note" };
+        assert_edit_refused([&laptop, &phone], &mut document, path).await;
+        // A second editor continues the refused edit.
+        assert_edit_refused([&laptop, &phone], &mut open_document(&laptop, path).await, path).await;
+    }
+}
+
+/// An expected failure. The logs equal those of an edit of the shared note and an unrelated new file.
+#[tokio::test]
+#[should_panic(expected = "the member reads the edit")]
+async fn edit_fails_after_sync_has_found_its_file_renamed_changed_and_substituted() {
+    let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+    substitute_note(&phone, "mv trip/note diary; printf changed > diary", async {}).await;
+    document.queue_contents("secret").await.unwrap();
+    laptop.flush_queue().await.unwrap();
+    assert_ne!(member.read_text("trip/note", None).await.unwrap(), "secret", "the member reads the edit");
+}
+
+#[tokio::test]
+async fn conflict_keeps_both_versions_after_a_move_into_a_shared_folder() {
+    let (_, [laptop, phone], member, _) = open_shared_note().await;
+    phone.write_text("plan", "plan").await;
+    laptop.rename_path("plan", "trip/plan").await;
+    let mut document = open_document(&laptop, "trip/plan").await;
+    phone.write_text("trip/plan", "phone").await;
+    save_text(&laptop, &mut document, "laptop").await;
+    let files = member.read_files().await;
+    assert!(files.len() == 3 && files[1] == "trip/plan=laptop" && files[2].ends_with("=phone"), "{files:?}");
+}
