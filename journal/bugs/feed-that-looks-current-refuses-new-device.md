@@ -17,6 +17,6 @@ Status: fixed. Rank 2. Found by the simulator, in 7 of 3,000 seeds with `--devic
 **Fix.** A shard passes the refusal of an unknown key, or one for the ledger's fence, to its driver as `Output::ConfirmFeed`, and judges the entry again when that is answered. A read waits for the same confirmation.
 If the entry has become valid, or the ledger does not answer in 3 s, the client gets `CatchingUp`. Admitting it then could reorder a batch without any refusal.
 
-**Cost.** Such a refusal waits for a ledger query and for the feed's next message, which comes every 200 ms. A provider sends at most 10 of those queries a second. Listed and revoked keys do not wait.
+**Cost.** Such a refusal waits for two requests to the ledger. The first version [was far slower](unshared-folders-delay-every-sync.md). A provider sends at most 50 of those queries a second, after a burst of 250. Listed and revoked keys do not wait.
 
 **Tests.** `new_device_is_not_refused_by_feeds_that_look_current` and `device_seed_that_once_failed_passes` in the simulator.
