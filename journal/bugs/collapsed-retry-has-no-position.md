@@ -12,4 +12,12 @@ Status: open. Rank 4. Promises: W4.
 That state grows with each write, and D7 bounds the disk use by the live bytes. Promise D4 already specifies `Expired`, and the hashes that released providers have collapsed
 are gone. The CLI [no longer treats](retry-restores-deleted-entry.md) such a retry as a new write.
 
+Three weaker designs fail too, by reasoning:
+
+| Design | Obstacle |
+|---|---|
+| A filter of the collapsed IDs | A false positive would report an unsaved entry as saved, and it yields neither a position nor a proof. |
+| The client remembers the position. | A client retries only because it never got one. |
+| The ID and position, without a proof | It is still 40 bytes for each write ever made, and one primary could claim any position. |
+
 **Test.** [An expected failure](../../tests/known-bugs/4-protocol/collapsed-retry-has-no-position.py).

@@ -25,7 +25,9 @@ and was saved after the link had healed. That happened in 4 of 4 runs, and in 1 
 - A fifth request for one entry displaced the first with `Overloaded`.
 - An entry that expired in the queue may have been forwarded.
 
-**Mixed versions.** The device protocol has version 3, and both sides still speak version 2. A device of 0.4 gets `CatchingUp` or `NoQuorum`, as before. So does a gRPC client, with the new field `holders`.
+An independent model-run test [showed the first of those](paused-leader-saves-refused-append.md) on real processes.
+
+**Mixed versions.** The device protocol has version 3, and both sides still speak version 2. A device of 0.4 gets only the refusal's cause, as before. So does a gRPC client, with the new field `holders`.
 A provider of 0.4 cannot say that it keeps an entry, so the guarantee needs upgraded providers. The browser's relay passes TLS through, and needs no change.
 
 **Cost.** A protocol version. A forwarded entry that is dropped takes one more request to each primary. If a holder does not answer, the append ends as `Unavailable` after 4 s.

@@ -74,4 +74,4 @@ These came up later, and are not settled.
 |---|---|
 | With a new ledger beside providers of 0.4, against the order of the upgrade, buckets stalled and receipts were not honored. | Seen once. One bucket that had moved to such providers returned an empty policy. |
 | Appends of large blobs outlive their timeout in an overload. | Up to 61 s with a timeout of 15 s, and all were saved. The progress of earlier uploads postpones the timeout by design. |
-| The simulator's connections survive a provider's restart, and lose requests silently. | Some writes then take 14 s after an outage of 1 s. TCP would reset such a connection. |
+| The simulator's connections survive a provider's restart, and lose requests silently. | Settled. The seeds from 3,000,000,000,000 on reset them, and such a write then takes under 5 s. Earlier seeds keep their traces, in which the provider withholds those answers. |

@@ -113,6 +113,11 @@ impl Failure {
         )
     }
 
+    /// Replaces [`Refusal::Queued`] by its cause.
+    pub(crate) fn remove_holders(self) -> Self {
+        if let Self::Refused(Refusal::Queued { cause, .. }) = self { cause.to_refusal().into() } else { self }
+    }
+
     /// Returns true for a refusal that ends an operation once a majority repeats it.
     pub(crate) fn is_final_refusal(&self) -> bool {
         matches!(self, Self::Refused(_)) && self.get_grace_period().is_some()
@@ -157,6 +162,7 @@ impl FailureLog {
         now: Duration,
     ) -> Result<(), OperationError> {
         self.unanswered.record_failure(&provider, &failure);
+        let failure = failure.remove_holders();
         let previous = self.entries.iter().position(|entry| entry.provider == provider);
         let previous = previous.map(|index| self.entries.remove(index));
         // A Byzantine primary can keep its peers a round behind much of the time.
@@ -165,7 +171,7 @@ impl FailureLog {
             Failure::Refused(Refusal::Unauthorized | Refusal::Fenced) => {
                 (unauthorized_at.unwrap_or(now), unauthorized_at.or(Some(now)))
             }
-            Failure::Refused(Refusal::CatchingUp | Refusal::Queued { is_stalled: false, .. }) => (now, unauthorized_at),
+            Failure::Refused(Refusal::CatchingUp) => (now, unauthorized_at),
             _ => (now, None),
         };
         let first_seen_at = previous

@@ -52,7 +52,7 @@ impl UnansweredAppends {
             Failure::Refused(refusal) if failure.is_final_refusal() || *refusal == Refusal::Moved => {
                 self.primaries.retain(|primary| primary.provider != *provider || primary.is_abandoned);
             }
-            Failure::Refused(Refusal::Queued { holders, .. }) if holders.contains(provider) => {}
+            Failure::Refused(Refusal::Queued { .. }) => {}
             Failure::Refused(_) | Failure::Overloaded(_) => self.remove_copy(provider),
             _ => {}
         }

@@ -222,7 +222,7 @@ impl Vault {
             upload.outputs.push(output);
             let (operation, byte_count) = match saved {
                 None => continue,
-                Some(Err(error)) if error.is_refusal() && !is_stream => {
+                Some(Err(error)) if error.is_refused_by_majority() && !is_stream => {
                     upload.refusal.get_or_insert_with(|| Arc::new(error));
                     continue;
                 }

@@ -65,12 +65,52 @@ pub enum Refusal {
     #[error("the writer has withdrawn this write ID, so the blob needs a new one")]
     Withdrawn,
     /// The provider has queued the entry, and has ended only the request. Each of `holders` may save the entry until it
-    /// has refused it. They include the provider itself unless it has dropped its copy.
-    #[error(
-        "the provider has queued the entry, which may still be saved{}",
-        if *is_stalled { ", but cannot reach enough primaries; retry later" } else { "; retry at another primary" }
-    )]
-    Queued { holders: Vec<bucketlog_proof::ProviderId>, is_stalled: bool },
+    /// has refused it. They include the provider itself.
+    #[error("the provider has queued the entry, which may still be saved; {cause}")]
+    Queued { holders: Vec<bucketlog_proof::ProviderId>, cause: QueuedCause },
+}
+
+/// Why a primary has ended the request for an entry that it has queued.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum QueuedCause {
+    /// Another primary may answer sooner.
+    Referral,
+    NoQuorum,
+    Unauthorized,
+    Fenced,
+    Limit(LimitError),
+}
+
+impl QueuedCause {
+    pub fn from_refusal(refusal: &Refusal) -> Self {
+        match refusal {
+            Refusal::NoQuorum => Self::NoQuorum,
+            Refusal::Unauthorized => Self::Unauthorized,
+            Refusal::Fenced => Self::Fenced,
+            Refusal::Limit(error) => Self::Limit(*error),
+            _ => Self::Referral,
+        }
+    }
+
+    /// Returns the refusal that the request would get if no provider had a copy of its entry.
+    pub fn to_refusal(self) -> Refusal {
+        match self {
+            Self::Referral => Refusal::CatchingUp,
+            Self::NoQuorum => Refusal::NoQuorum,
+            Self::Unauthorized => Refusal::Unauthorized,
+            Self::Fenced => Refusal::Fenced,
+            Self::Limit(error) => Refusal::Limit(error),
+        }
+    }
+}
+
+impl std::fmt::Display for QueuedCause {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Referral => formatter.write_str("retry at another primary"),
+            cause => cause.to_refusal().fmt(formatter),
+        }
+    }
 }
 
 /// A primary's request for the entries that it lacks.

@@ -114,6 +114,7 @@ pub(crate) struct Context<S> {
     pub unsynced_copies: UnsyncedCopies,
     pub usage: Usage,
     pub awaited_peers: AwaitedPeers,
+    pub dropped_forwards: crate::dropped_forwards::DroppedForwards,
     pub statistics: ShardStatistics,
     pub timeouts: Timeouts,
 }
@@ -162,6 +163,7 @@ impl<S: Storage> Context<S> {
             unsynced_copies: UnsyncedCopies::default(),
             usage: Usage::default(),
             awaited_peers: AwaitedPeers::default(),
+            dropped_forwards: Default::default(),
             statistics: ShardStatistics::default(),
         }
     }

@@ -195,6 +195,8 @@ impl<'a, S: Storage> CheckBatch<'a, S> {
             | Message::Resolved { .. }
             | Message::ReportStraggler { .. }
             | Message::Defer { .. }
+            | Message::ConfirmForwards { .. }
+            | Message::ForwardsConfirmed { .. }
             | Message::ReportInactive { .. }
             | Message::Ready { .. }
             | Message::Reserve { .. }

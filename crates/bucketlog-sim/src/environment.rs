@@ -64,6 +64,10 @@ pub struct Environment {
     pub(crate) collapse_config: Option<ShardConfig>,
     /// By the indexes of an honest signer and of its witness.
     pub(crate) last_batches: BTreeMap<(usize, usize), bucketlog_protocol::rollback::LastBatch>,
+    /// True if a provider resets the connections of its earlier processes. Otherwise they lose their pending requests silently.
+    pub has_connection_resets: bool,
+    /// The boot ID of each running provider, by its index.
+    pub(crate) boot_ids: BTreeMap<usize, u32>,
     /// Keyed by time and then by insertion order.
     events: BTreeMap<(u64, u64), Event>,
     scheduled_count: u64,
@@ -84,6 +88,8 @@ impl Environment {
             is_tracing: false,
             collapse_config: None,
             last_batches: BTreeMap::new(),
+            has_connection_resets: false,
+            boot_ids: BTreeMap::new(),
             events: BTreeMap::new(),
             scheduled_count: 0,
         }

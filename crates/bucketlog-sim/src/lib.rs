@@ -40,6 +40,6 @@ pub use deletion::FIRST_DELETION_SEED;
 pub use progress::PROGRESS_TIMEOUT_US;
 pub use real_store::{count_moved_bytes, with_real_stores};
 pub use scenario::{
-    FIRST_WRITER_ATTACK_SEED, Summary, run_collapse_seed, run_device_seed, run_migration_seed, run_seed,
-    run_slow_link_seed, run_straggler_seed,
+    FIRST_CONNECTION_RESET_SEED, FIRST_WRITER_ATTACK_SEED, Summary, run_collapse_seed, run_device_seed,
+    run_migration_seed, run_seed, run_slow_link_seed, run_straggler_seed,
 };

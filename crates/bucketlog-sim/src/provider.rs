@@ -86,6 +86,7 @@ impl Provider {
     /// Stops the process. The disk keeps a random prefix of its unsynced records, most often none.
     pub(crate) fn cut_power(&mut self, env: &mut Environment) {
         (self.process, self.is_powered, self.is_paused) = (None, false, false);
+        env.boot_ids.remove(&self.index);
         let count_kept = |count| if env.random.draw_bool(0.6) { 0 } else { env.random.draw_below(count + 1) };
         self.disk.lose_power(count_kept);
     }
@@ -109,6 +110,7 @@ impl Provider {
             self.register_incarnation(ledger, env);
         }
         self.boot_count += 1;
+        env.boot_ids.insert(self.index, self.boot_count);
         self.process = Some(Process::start(self.index, self.boot_count, self.config.clone(), self.disk.clone(), env));
         self.schedule_step(0, env);
     }

@@ -295,17 +295,14 @@ impl ClientCore {
             self.statistics.invalid_reply_count += 1;
             self.providers[provider_index].health.record_fault(Fault::Degraded, self.now);
         }
-        let is_referral = match &failure {
-            Failure::Refused(Refusal::Queued { holders, is_stalled }) => {
-                let candidates = operation.list_candidates().iter().map(|index| self.providers[*index].id);
-                for peer in Vec::from_iter(candidates.filter(|id| *id != provider && holders.contains(id))) {
-                    operation.record_entry_copy(peer, self.now);
-                }
-                holders.contains(&provider) && !is_stalled
+        if let Failure::Refused(Refusal::Queued { holders, .. }) = &failure {
+            let candidates = operation.list_candidates().iter().map(|index| self.providers[*index].id);
+            for peer in Vec::from_iter(candidates.filter(|id| *id != provider && holders.contains(id))) {
+                operation.record_entry_copy(peer, self.now);
             }
-            failure => *failure == Failure::Refused(Refusal::CatchingUp),
-        };
-        if is_referral && operation.get_class() == RequestClass::Append {
+        }
+        let cause = failure.clone().remove_holders();
+        if cause == Failure::Refused(Refusal::CatchingUp) && operation.get_class() == RequestClass::Append {
             self.providers[provider_index].health.record_referral(self.now);
         }
         let now = self.now;
@@ -317,13 +314,7 @@ impl ClientCore {
             throttle.record_refusal(now);
             is_paced = throttle.is_pacing() && overload.cause != OverloadCause::Disk;
         }
-        if is_referral
-            || matches!(
-                failure,
-                Failure::Unreachable(_)
-                    | Failure::Refused(Refusal::NoQuorum | Refusal::Queued { is_stalled: true, .. })
-            )
-        {
+        if matches!(cause, Failure::Unreachable(_) | Failure::Refused(Refusal::NoQuorum | Refusal::CatchingUp)) {
             self.detect_outage(operation, provider_index, matches!(failure, Failure::Unreachable(_)));
         }
         self.check_epoch_after_failure(operation, provider_index, &failure);

@@ -8,6 +8,7 @@ use bucketlog_client::*;
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_proof::policy::GrantOrigin;
 use bucketlog_proof::{BucketRequest, Policy, ProviderId, PublicKey};
+use bucketlog_protocol::api::QueuedCause;
 use tokio::sync::mpsc;
 
 use crate::mock::*;
@@ -109,8 +110,9 @@ async fn refusal_by_two_primaries_is_unconfirmed_while_the_third_may_hold_the_en
         |_| Behavior::Down,
         |_| Behavior::Paused,
         |_| Behavior::Withholding,
-        |id| Behavior::Refusing(Refusal::Queued { holders: vec![id], is_stalled: true }),
-        |id| Behavior::Refusing(Refusal::Queued { holders: vec![id], is_stalled: false }),
+        |id| Behavior::Refusing(Refusal::Queued { holders: vec![id], cause: QueuedCause::NoQuorum }),
+        |id| Behavior::Refusing(Refusal::Queued { holders: vec![id], cause: QueuedCause::Unauthorized }),
+        |id| Behavior::Refusing(Refusal::Queued { holders: vec![id], cause: QueuedCause::Referral }),
     ];
     futures::future::join_all(behaviors.map(check_refusal)).await;
 }

@@ -5,7 +5,7 @@ use bucketlog_proof::{Authenticators, Digest, Entry, EntryHeader, EntryKind, Pro
 
 use super::Bucket;
 use super::validation::{BlobEvidence, LogStatus};
-use crate::api::{AppendReply, Refusal, load_later_peaks, prove_sequence};
+use crate::api::{AppendReply, QueuedCause, Refusal, load_later_peaks, prove_sequence};
 use crate::context::Context;
 use crate::timing::STALLED_RETRY_COUNT;
 use crate::verification::EntryCheck;
@@ -252,7 +252,10 @@ impl Bucket {
             (queued.tokens.len() == MAX_TOKENS_PER_ENTRY).then(|| (queued.tokens.remove(0), queued.is_forwarded));
         queued.tokens.push(token);
         if let Some((token, is_forwarded)) = displaced {
-            context.refuse_append(token, self.get_waiter_refuser(context).name_holders(is_forwarded, true));
+            context.refuse_append(
+                token,
+                self.get_waiter_refuser(context).name_holders(is_forwarded, QueuedCause::Referral),
+            );
         }
     }
 }

@@ -7,7 +7,7 @@ use bucketlog_proof::{Entry, EntryHeader, Horizon};
 
 use super::Bucket;
 use crate::Storage;
-use crate::api::Refusal;
+use crate::api::{QueuedCause, Refusal};
 use crate::context::Context;
 use crate::storage::BucketInfo;
 
@@ -69,10 +69,10 @@ impl Bucket {
                     return true;
                 }
                 self.retention.defer_entry(*id);
-                refuser.refuse_kept_entry(context, queued);
+                refuser.refuse_kept_entry(context, queued, QueuedCause::Referral);
             } else {
                 let refusal = self.get_authorization_refusal(context, &entry.header);
-                refuser.refuse_dropped_entry(context, queued, &refusal);
+                refuser.refuse_dropped_entry(context, (id, queued), &refusal);
             }
             false
         });

@@ -12,7 +12,7 @@ use bucketlog_proof::{
 use super::Bucket;
 use super::persistence::Change;
 use super::phase::Phase;
-use crate::api::Refusal;
+use crate::api::{QueuedCause, Refusal};
 use crate::context::Context;
 use crate::storage::Role;
 use crate::{Output, Storage, StorageError};
@@ -166,7 +166,7 @@ impl Bucket {
         let refuser = self.get_waiter_refuser(context);
         for queued in self.queue.values_mut() {
             if queued.is_promised {
-                refuser.refuse_kept_entry(context, queued);
+                refuser.refuse_kept_entry(context, queued, QueuedCause::Referral);
                 queued.tokens.clear();
             }
             queued.tokens.drain(..).for_each(|token| context.refuse_append(token, Refusal::Moved));

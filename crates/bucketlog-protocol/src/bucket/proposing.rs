@@ -7,7 +7,7 @@ use super::Bucket;
 use super::admission::fits_deletion_reserve;
 use super::pacing::is_bulk_entry;
 use super::quota::count_deleted_sequences;
-use crate::api::Refusal;
+use crate::api::{QueuedCause, Refusal};
 use crate::ballot::Ballot;
 use crate::candidate::{Candidate, EntryList};
 use crate::context::Context;
@@ -41,7 +41,7 @@ pub(super) struct Leadership {
     /// The latest `Forward` with bulk entries to each primary.
     bulk_forwards: [TransmissionStatus; 3],
     /// The latest `Forward` to each primary in the link's queue of small messages, and in that of bulk messages.
-    latest_forwards: Option<Box<[[TransmissionStatus; 2]; 3]>>,
+    pub latest_forwards: Option<Box<[[TransmissionStatus; 2]; 3]>>,
 }
 
 impl Leadership {
@@ -245,7 +245,7 @@ impl Bucket {
     fn refuse_waiting_appends(&mut self, context: &mut Context<impl Storage>) {
         let refuser = self.get_waiter_refuser(context);
         for queued in self.queue.values_mut() {
-            refuser.refuse_kept_entry(context, queued);
+            refuser.refuse_kept_entry(context, queued, QueuedCause::Referral);
             queued.tokens.clear();
             queued.is_delegated = false;
         }
@@ -363,11 +363,11 @@ impl Bucket {
             let has_recent_round =
                 self.leadership.last_round.is_some_and(|(_, time_us)| !is_expired(time_us, context.now_us()));
             let refusal = if has_recent_round { Refusal::Overloaded } else { Refusal::NoQuorum };
-            let refuser = self.get_waiter_refuser(context).with_stall(!has_recent_round);
-            self.queue.retain(|_, queued| {
+            let refuser = self.get_waiter_refuser(context);
+            self.queue.retain(|id, queued| {
                 let is_kept = queued.is_promised || !is_expired(queued.arrival_us, context.now_us());
                 if !is_kept {
-                    refuser.refuse_dropped_entry(context, queued, &refusal);
+                    refuser.refuse_dropped_entry(context, (id, queued), &refusal);
                 }
                 is_kept
             });

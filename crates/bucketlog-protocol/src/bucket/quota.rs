@@ -10,6 +10,7 @@ use bucketlog_proof::{Deletion, Entry, EntryKind, SignedEntry};
 
 use super::Bucket;
 use super::persistence::Change;
+use crate::api::QueuedCause;
 use crate::candidate::EntryList;
 use crate::context::Context;
 use crate::timing::PROPOSAL_GRACE_MS;
@@ -86,9 +87,9 @@ impl Bucket {
             let Err(error) = { allowance }.add_entry(&queued.entry.entry) else { return true };
             if queued.is_promised && !is_final {
                 self.retention.defer_entry(*id);
-                refuser.refuse_kept_entry(context, queued);
+                refuser.refuse_kept_entry(context, queued, QueuedCause::Limit(error));
             } else {
-                refuser.refuse_dropped_entry(context, queued, &error.into());
+                refuser.refuse_dropped_entry(context, (id, queued), &error.into());
             }
             false
         });

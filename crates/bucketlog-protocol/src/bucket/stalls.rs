@@ -9,6 +9,7 @@ use foldhash::HashMap;
 
 use super::Bucket;
 use super::phase::Phase;
+use crate::api::QueuedCause;
 use crate::context::{Context, Usage};
 use crate::timing::STALLED_RETRY_COUNT;
 use crate::{ShardConfig, Storage};
@@ -98,9 +99,9 @@ impl Bucket {
         self.stall = stall.map(Box::new);
         if self.stall.is_some() && context.usage.stalled.has_reached_fraction(&context.config, REQUEST_RELEASE_DIVISOR)
         {
-            let refuser = self.get_waiter_refuser(context).with_stall(true);
+            let refuser = self.get_waiter_refuser(context);
             for queued in self.queue.values_mut() {
-                refuser.refuse_kept_entry(context, queued);
+                refuser.refuse_kept_entry(context, queued, QueuedCause::NoQuorum);
                 queued.tokens.clear();
             }
         }

@@ -16,8 +16,7 @@ impl Response {
         let is_later_policy = |blob: &[u8]| matches!(blob, [4..=u8::MAX, 0xff, 0xff, 0xff, ..]);
         let is_later_entry = |entry: &Entry| entry.header.kind == EntryKind::Policy && is_later_policy(&entry.blob);
         let has_later_policy = match self {
-            Self::Refused(Refusal::Queued { is_stalled: true, .. }) => return Some(Self::Refused(Refusal::NoQuorum)),
-            Self::Refused(Refusal::Queued { .. }) => return Some(Self::Refused(Refusal::CatchingUp)),
+            Self::Refused(Refusal::Queued { cause, .. }) => return Some(Self::Refused(cause.to_refusal())),
             Self::Policy { policy, .. } => is_later_policy(&encode(policy)),
             Self::Read(response) | Self::FreshRead { response, .. } => {
                 response.range.iter().flat_map(|range| &range.entries).any(is_later_entry)
@@ -30,9 +29,9 @@ impl Response {
 
 #[test]
 fn refusal_of_a_queued_entry_has_the_encoding_of_release_0_4() {
-    for (is_stalled, expected) in [(true, [8, 4]), (false, [8, 5])] {
-        let response =
-            Response::Refused(Refusal::Queued { holders: vec![bucketlog_proof::PublicKey([1; 32])], is_stalled });
+    use crate::api::QueuedCause;
+    for (cause, expected) in [(QueuedCause::NoQuorum, [8, 4]), (QueuedCause::Referral, [8, 5])] {
+        let response = Response::Refused(Refusal::Queued { holders: vec![bucketlog_proof::PublicKey([1; 32])], cause });
         assert_eq!(encode(&response.convert_to_version_2().unwrap()), expected);
     }
 }

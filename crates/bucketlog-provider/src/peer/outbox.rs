@@ -74,7 +74,10 @@ impl Outbox {
             !self.has_previous_version
                 || !matches!(
                     message,
-                    Message::ReportStraggler { .. } | Message::Defer { .. } | Message::ReportInactive { .. }
+                    Message::ReportStraggler { .. }
+                        | Message::Defer { .. }
+                        | Message::ReportInactive { .. }
+                        | Message::ConfirmForwards { .. }
                 )
         };
         messages.filter(is_supported).map(push).filter(|is_queued| !is_queued).count()

@@ -51,14 +51,17 @@ async fn appends_before_and_after_the_announcement_of_their_bucket_keep_their_or
     }
 }
 
-/// Discards each bucket's first forwarded entries, as a primary does that has yet to learn of the bucket.
+/// Discards forwarded entries that are a bucket's first message, as a primary does that has yet to learn of the bucket.
+/// One that has taken part in a round knows the bucket.
 #[derive(Default)]
 struct FirstForwardFilter(HashSet<BucketId>);
 
 impl ShardHook for FirstForwardFilter {
     fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
         inputs.retain(|input| match input {
-            Input::Message { message: Message::Forward { bucket, .. }, .. } => !self.0.insert(*bucket),
+            Input::Message { message, .. } => {
+                !(self.0.insert(message.bucket()) && matches!(message, Message::Forward { .. }))
+            }
             _ => true,
         });
     }

@@ -2,7 +2,7 @@
 
 use bucketlog_proof::market::LimitError;
 use bucketlog_proof::{Entry, LogRange, SignedEntry, VerifyError, decode};
-use bucketlog_protocol::api::{AppendReply, Refusal};
+use bucketlog_protocol::api::{AppendReply, QueuedCause, Refusal};
 use bucketlog_protocol::device::Overload;
 use prost::Message;
 use tonic::metadata::MetadataValue;
@@ -82,9 +82,8 @@ impl Wire for Refusal {
                 };
                 return proto::Refusal { reason: reason.into(), limit_bytes, ..Default::default() };
             }
-            Self::Queued { holders, is_stalled } => {
-                let reason = if is_stalled { Reason::NoQuorum } else { Reason::CatchingUp }.into();
-                return proto::Refusal { reason, holders: encode_list(&holders), ..Default::default() };
+            Self::Queued { holders, cause } => {
+                return proto::Refusal { holders: encode_list(&holders), ..cause.to_refusal().into_proto() };
             }
             Self::Expired { horizon_us } => {
                 return proto::Refusal { reason: Reason::Expired.into(), horizon_us, ..Default::default() };
@@ -102,16 +101,17 @@ impl Wire for Refusal {
         proto::Refusal { reason: reason.into(), detail, ..Default::default() }
     }
 
-    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+    fn from_proto(mut message: Self::Proto) -> Result<Self, VerifyError> {
+        if !message.holders.is_empty() {
+            let holders = decode_list(std::mem::take(&mut message.holders))?;
+            return Ok(Self::Queued { holders, cause: QueuedCause::from_refusal(&Self::from_proto(message)?) });
+        }
         Ok(match require_field(Reason::try_from(message.reason).ok(), "Refusal")? {
             Reason::Invalid => Self::Invalid(sanitize_text(&message.detail)),
             Reason::UnknownBucket => Self::UnknownBucket,
             Reason::Unauthorized => Self::Unauthorized,
             Reason::Fenced => Self::Fenced,
             Reason::Overloaded => Self::Overloaded,
-            reason @ (Reason::NoQuorum | Reason::CatchingUp) if !message.holders.is_empty() => {
-                Self::Queued { holders: decode_list(message.holders)?, is_stalled: reason == Reason::NoQuorum }
-            }
             Reason::NoQuorum => Self::NoQuorum,
             Reason::CatchingUp => Self::CatchingUp,
             Reason::Moved => Self::Moved,

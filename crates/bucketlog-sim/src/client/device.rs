@@ -54,6 +54,8 @@ struct Link {
     /// While the handshake lasts: the time of its next packet, and its deadline.
     handshake_us: Option<(u64, u64)>,
     has_receipt: bool,
+    /// That of the provider's process at the end of the handshake.
+    boot_id: Option<u32>,
     /// By the core's request ID. Each push is the reply to its own packet, so pushes keep their order.
     subscriptions: BTreeMap<u64, Subscription>,
 }
@@ -124,8 +126,18 @@ impl Device {
                     let handshake_us = Some((env.now_us, env.now_us + HANDSHAKE_TIMEOUT_US));
                     self.links.insert(
                         connection,
-                        Link { provider, decoder, handshake_us, has_receipt, subscriptions: BTreeMap::new() },
+                        Link {
+                            provider,
+                            decoder,
+                            handshake_us,
+                            has_receipt,
+                            boot_id: None,
+                            subscriptions: BTreeMap::new(),
+                        },
                     );
+                }
+                Output::Transmit { connection, .. } if self.is_reset(connection, env) => {
+                    self.core.handle_closed(connection, "the connection was reset".to_owned(), now);
                 }
                 Output::Transmit { connection, bytes } => self.send_frames(connection, &bytes, env),
                 Output::Close { connection } => drop(self.links.remove(&connection)),
@@ -157,7 +169,11 @@ impl Device {
         let call = if is_receipt { self.calls.get(&request_id).cloned() } else { self.calls.remove(&request_id) };
         match (call, packet) {
             (Some(Call::Handshake(connection)), packet) => {
-                let handshake = self.links.get_mut(&connection).and_then(|link| link.handshake_us.take());
+                let link = self.links.get_mut(&connection).filter(|link| link.handshake_us.is_some());
+                let handshake = link.and_then(|link| {
+                    link.boot_id = env.boot_ids.get(&link.provider).copied();
+                    link.handshake_us.take()
+                });
                 match packet {
                     _ if handshake.is_none() => {}
                     Packet::HandshakeRefusal { .. } => self.core.handle_refused(connection, now),
@@ -174,6 +190,14 @@ impl Device {
             }
             _ => {}
         }
+    }
+
+    /// Returns true if a packet on `connection` would reach a later process than its handshake did.
+    fn is_reset(&self, connection: ConnectionId, env: &Environment) -> bool {
+        let link = &self.links[&connection];
+        env.has_connection_resets
+            && env.boot_ids.get(&link.provider).is_some_and(|boot_id| link.boot_id != Some(*boot_id))
+            && env.network.is_connected(Node::Client(self.client), Node::Provider(link.provider))
     }
 
     fn pass_response(&mut self, connection: ConnectionId, id: u64, response: &Response, env: &Environment) {

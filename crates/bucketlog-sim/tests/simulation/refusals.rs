@@ -1,5 +1,8 @@
 //! A refusal is final only if it is true by the ledger's latest records, and no primary can still save the entry.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use bucketlog_protocol::Message;
 use bucketlog_sim::client::{Outcome, WriteOptions};
 use bucketlog_sim::packet::{Envelope, Node, Packet};
@@ -36,36 +39,47 @@ fn unknown_key_gets_a_final_refusal_while_the_ledger_answers() {
     assert!(!script.clients.requests[index].is_refusal_unconfirmed);
 }
 
-/// Has `A` forward a guest's entry to `B` during the guest's revocation. Returns true if the refusal is unconfirmed.
-fn refuse_forwarded_entry(can_client_reach_recipient: bool) -> bool {
+/// Has `A` forward a guest's entry to `B` or `X` during the guest's revocation. The packets for which `is_dropped` returns
+/// true are lost. Returns true if the refusal is unconfirmed.
+fn refuse_forwarded_entry(is_dropped: fn(&Envelope) -> bool) -> bool {
     let mut script = Script::start_honest();
     let grant = set_guest_access(&mut script, true);
     script.wait_for_outcome(grant);
     script.run_for(2 * SECOND_US);
-    let bucket = script.bucket;
-    let is_forward_sent = std::rc::Rc::new(std::cell::Cell::new(false));
+    let (bucket, is_forward_sent) = (script.bucket, Rc::new(Cell::new(false)));
     let flag = is_forward_sent.clone();
-    script.drop_packets(move |Envelope { sender, recipient, packet }| match (sender, recipient, packet) {
+    script.drop_packets(move |envelope| match (envelope.sender, envelope.recipient, &envelope.packet) {
         (Node::Provider(A), _, Packet::Peer(Message::Forward { .. })) => {
             flag.set(true);
             true
         }
-        (Node::Client(_), Node::Provider(B), _) => !can_client_reach_recipient,
         // The revocation stays open until `A` has forwarded the entry.
-        (_, Node::Provider(X), Packet::Peer(_)) => !flag.get(),
-        _ => false,
+        (_, Node::Provider(X), Packet::Peer(_)) if !flag.get() => true,
+        _ => is_dropped(envelope),
     });
     set_guest_access(&mut script, false);
     script.run_for(EXCHANGE_US);
     let entry = script.create_guest_entry(bucket);
     let index = script.start_write(entry, WriteOptions { first_provider: Some(A), ..Default::default() });
-    assert_eq!(script.wait_for_outcome(index), Outcome::Unauthorized);
+    script.run_for(10 * SECOND_US);
+    assert_eq!(script.get_outcome(index), Some(Outcome::Unauthorized));
     assert!(is_forward_sent.get());
     script.clients.requests[index].is_refusal_unconfirmed
 }
 
 #[test]
 fn refusal_of_a_forwarded_entry_is_final_only_once_each_recipient_has_refused_it() {
-    assert!(!refuse_forwarded_entry(true));
-    assert!(refuse_forwarded_entry(false));
+    assert!(!refuse_forwarded_entry(|_| false));
+    assert!(refuse_forwarded_entry(|envelope| {
+        matches!((envelope.sender, envelope.recipient), (Node::Client(_), Node::Provider(B)))
+    }));
+}
+
+/// A link keeps its order, so one that has yet to deliver the `Forward` has not delivered the later request either.
+#[test]
+fn refusal_is_unconfirmed_while_a_forward_of_its_entry_is_in_transit() {
+    assert!(refuse_forwarded_entry(|envelope| matches!(
+        envelope.packet,
+        Packet::Peer(Message::ConfirmForwards { .. })
+    )));
 }

@@ -1,8 +1,8 @@
 //! The fixed subset of seeds that runs with the other tests.
 
 use bucketlog_sim::{
-    FIRST_WRITER_ATTACK_SEED, Summary, run_collapse_seed, run_device_seed, run_migration_seed, run_seed,
-    run_slow_link_seed, run_straggler_seed,
+    FIRST_CONNECTION_RESET_SEED, FIRST_WRITER_ATTACK_SEED, Summary, run_collapse_seed, run_device_seed,
+    run_migration_seed, run_seed, run_slow_link_seed, run_straggler_seed,
 };
 
 #[test]
@@ -85,6 +85,14 @@ fn first_device_seeds_pass() {
 #[test]
 fn device_seed_that_once_failed_passes() {
     run_device_seed(1123, false, false);
+}
+
+#[test]
+fn first_connection_reset_seeds_pass() {
+    for seed in FIRST_CONNECTION_RESET_SEED..FIRST_CONNECTION_RESET_SEED + 100 {
+        println!("seed {seed}");
+        run_device_seed(seed, seed % 2 == 1, false);
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::{Digest, Proposal, RoundValue, WindowConfig};
-use bucketlog_protocol::api::{AppendReply, Refusal};
+use bucketlog_protocol::api::{AppendReply, QueuedCause, Refusal};
 use bucketlog_protocol::{Input, Message, ShardConfig};
 use bucketlog_sim::Cluster;
 use bucketlog_sim::client::{Operation, Outcome, WriteOptions};
@@ -48,7 +48,7 @@ fn run_uploads(cluster: &mut Cluster, blob_count: usize) -> u64 {
                 acknowledged.borrow_mut().insert(receipt.proposal.to_value().proposal, receipt.proposal);
             }
             Packet::AppendReply {
-                reply: AppendReply::Refused(Refusal::NoQuorum | Refusal::Queued { is_stalled: true, .. }),
+                reply: AppendReply::Refused(Refusal::NoQuorum | Refusal::Queued { cause: QueuedCause::NoQuorum, .. }),
                 ..
             } => refusal_counter.set(refusal_counter.get() + 1),
             _ => {}

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bucketlog_proof::WindowConfig;
-use bucketlog_protocol::api::{AppendReply, Refusal};
+use bucketlog_protocol::api::{AppendReply, QueuedCause, Refusal};
 use bucketlog_protocol::{Input, Message, ShardConfig};
 use bucketlog_sim::Cluster;
 use bucketlog_sim::client::{Outcome, WriteOptions};
@@ -101,7 +101,7 @@ fn is_referral(packet: &Packet) -> bool {
     matches!(
         packet,
         Packet::AppendReply {
-            reply: AppendReply::Refused(Refusal::CatchingUp | Refusal::Queued { is_stalled: false, .. }),
+            reply: AppendReply::Refused(Refusal::CatchingUp | Refusal::Queued { cause: QueuedCause::Referral, .. }),
             ..
         }
     )

@@ -75,3 +75,21 @@ fn forwarded_entries_of_one_writer_keep_their_order_on_a_slow_link() {
         assert_eq!(*forwarded.borrow(), Vec::from_iter(entries.iter().map(|signed| signed.entry.header.id())));
     }
 }
+
+#[test]
+fn write_that_was_sent_in_an_outage_is_saved_soon_after_its_connections_are_reset() {
+    let mut script = Script::start_honest();
+    script.env.has_connection_resets = true;
+    let start_write = |script: &mut Script| {
+        let entry = script.create_entry();
+        script.start_write(entry, Default::default())
+    };
+    let index = start_write(&mut script);
+    script.wait_for_outcome(index);
+    (0..3).for_each(|provider| script.cut_power(provider));
+    let (index, start_us) = (start_write(&mut script), script.env.now_us);
+    script.run_for(SECOND_US);
+    (0..3).for_each(|provider| script.power_on(provider));
+    script.wait_for_outcome(index);
+    assert!(script.env.now_us - start_us < 5 * SECOND_US, "the write took {} µs", script.env.now_us - start_us);
+}
