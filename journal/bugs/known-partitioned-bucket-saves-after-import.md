@@ -17,8 +17,22 @@ An independent model-run test found this. A partition separated the primaries an
 If the copy fails, or the device has appended a raw entry, whose sequence number cannot be kept, the profile stays and the command names the writes. If the old bucket does not answer, the cached catalog still shows the device's files.
 The first version took raw entries for file entries, because both have the same envelope.
 
-**Cost.** A switch takes one more request, and 2 to 10 s more if the old bucket is lost.
+**Guests, members and sessions** did not run that check at first, and the first two cannot read a replaced bucket.
 
-**Not fixed.** Guests and members cannot read a replaced bucket, and the sessions of the bindings do not run the check. Their late writes stay in the old bucket.
+| Option | Outcome |
+|---|---|
+| The owner copies the late writes of others. | Rejected: the importing device has left the bucket already, and a guest that was revoked in the new bucket could still write to it. |
+| Primaries let a key read its own entries in a replaced bucket. | Rejected: a member's devices share one key, and a revocation does not reach that bucket. A stolen device would read again. |
+| **The writer copies from its cache.** | Chosen. The cache has its changes, and the contents of files of up to 64 KiB. |
 
-**Test.** `replacement::late_writes::device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import`.
+`Vault::copy_late_changes` runs when a guest's profile or a session leaves a bucket, and when any device opens a shared folder in a new bucket. Another of the user's devices may have recorded that bucket,
+so each device lists the folder's buckets that it has opened. It records the log size that it has handled, so a copy that was removed does not return. What it cannot copy is named once, by the error `LateWrites`.
+The first version overlooked that such an import keeps no grant. A guest's profile now stays, and names its files, until the owner has repeated the grant. A member copies once the folder is shared again.
+
+**Cost.** A switch takes one more request, and 2 to 10 s more if the old bucket is lost. Opening a shared folder reads one more item of the cache.
+
+**Not fixed.** A guest or member must store a late file of over 64 KiB again, after that error has named it. A guest's raw `append`, and a late `rm` of a guest, a member or a session that deletes history, are neither copied nor named.
+A device that never returns leaves its writes in the old bucket, where the owner can read them. Without a lease, no design avoids that.
+
+**Tests.** `device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import`, and `guests_members_and_sessions_keep_the_writes_that_a_partitioned_bucket_saved_after_its_import`.
+`late_append_of_a_guest_is_reported` is an expected failure.

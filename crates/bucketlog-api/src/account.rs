@@ -60,11 +60,18 @@ impl Account {
     }
 
     /// Opens the last successor of a bucket, and selects it for later sessions once its listing works offline.
-    pub async fn select_bucket(&self, bucket_index: u32) -> Result<OpenBucket, FileError> {
+    ///
+    /// It first copies what this device has saved in the `replaced` vault since the import.
+    pub async fn select_bucket(&self, bucket_index: u32, replaced: Option<&Vault>) -> Result<OpenBucket, FileError> {
         let bucket_index =
             self.client.follow_successors(&self.access.owner, bucket_index, self.keys.signing_key()).await?;
         let opened = self.open_bucket(bucket_index).await?;
         opened.vault.refresh().await?;
+        if let Some(replaced) = replaced {
+            // The cache has the changes of other tabs and processes too.
+            replaced.update_catalog().await.ok();
+            Box::pin(opened.vault.copy_late_changes(&opened.bucket, replaced)).await?;
+        }
         let set_index = |_| Ok::<_, StateError>(Some(encode(&bucket_index).into()));
         self.store.update_value(&self.get_key(), Durability::Strict, set_index).await?;
         Ok(opened)

@@ -107,7 +107,10 @@ impl From<FileError> for Error {
             | FileError::Attached { .. }
             | FileError::ChangingFolder { .. }
             | FileError::ShareReplaced { .. } => ErrorKind::Unavailable,
-            FileError::Io { .. } | FileError::Malformed { .. } | FileError::Cipher(_) => ErrorKind::Other,
+            FileError::Io { .. }
+            | FileError::Malformed { .. }
+            | FileError::Cipher(_)
+            | FileError::LateWrites { .. } => ErrorKind::Other,
         };
         Self::new(kind, error)
     }

@@ -26,6 +26,8 @@ const INDEX_NAME: &str = "replay-index";
 /// Releases 0.2 and 0.3 kept the index as a cached item.
 const EARLIER_INDEX_NAME: &str = "index";
 const IMPORTED_PACKS_NAME: &str = "imported-packs";
+const OPENED_INDEXES_NAME: &str = "opened-indexes";
+const COPIED_SIZE_NAME: &str = "copied-size";
 const OWNER_KEY_MARKER_NAME: &str = "has-owner-key";
 
 /// Without a store, it keeps nothing.
@@ -64,6 +66,11 @@ impl Cache {
         Self { store, prefix: format!("{}/", get_version_2_name(bucket)).into() }
     }
 
+    /// Returns the cache of another bucket in the same store.
+    pub(crate) fn select_bucket(&self, network: NetworkId, bucket: &BucketId) -> Self {
+        Self::new(self.store.clone(), Some(network), bucket)
+    }
+
     pub(crate) fn is_enabled(&self) -> bool {
         self.store.is_some()
     }
@@ -100,6 +107,24 @@ impl Cache {
 
     pub(crate) async fn has_owner_key(&self) -> bool {
         self.load_item(OWNER_KEY_MARKER_NAME).await == Some(true)
+    }
+
+    /// Of a folder's first bucket: the indexes of the folder's buckets in which this device may have uncopied changes.
+    pub(crate) async fn load_opened_indexes(&self) -> BTreeSet<u32> {
+        self.load_item(OPENED_INDEXES_NAME).await.unwrap_or_default()
+    }
+
+    pub(crate) async fn store_opened_indexes(&self, indexes: &BTreeSet<u32>) {
+        self.store_item(OPENED_INDEXES_NAME, indexes).await;
+    }
+
+    /// Of a replaced bucket: the log size below which this device has copied or reported its late changes.
+    pub(crate) async fn load_copied_size(&self) -> u64 {
+        self.load_item(COPIED_SIZE_NAME).await.unwrap_or(0)
+    }
+
+    pub(crate) async fn store_copied_size(&self, log_size: u64) {
+        self.store_item(COPIED_SIZE_NAME, &log_size).await;
     }
 
     pub(crate) async fn load_imported_packs(&self) -> Option<ImportedPacks> {

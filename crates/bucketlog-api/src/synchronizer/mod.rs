@@ -68,7 +68,7 @@ impl Synchronizer {
             None => {
                 let report_absence = || Error::new(ErrorKind::NotFound, "the phrase owns no bucket on this network");
                 let bucket_index = account.find_bucket_index().await?;
-                account.select_bucket(bucket_index.ok_or_else(report_absence)?).await?
+                account.select_bucket(bucket_index.ok_or_else(report_absence)?, None).await?
             }
         };
         let (flush_requests, takeovers, attempts, uploads, upload_start) = Default::default();
@@ -231,7 +231,7 @@ impl Synchronizer {
             let Err(mut error) = run_round().await else { continue };
             (needs_refresh, needs_flush) = (true, true);
             if let FileError::BucketReplaced { bucket_index } = error {
-                match self.account.select_bucket(bucket_index).await {
+                match self.account.select_bucket(bucket_index, Some(vault)).await {
                     Ok(successor) => {
                         self.current.send_replace(successor);
                         return future::pending().await;

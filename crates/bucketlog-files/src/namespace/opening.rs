@@ -266,6 +266,7 @@ impl Namespace {
         if let Some(hooks) = self.vault().0.removal_hooks.get() {
             hooks.prepare_share(self.vault(), &mount.vault, attachment);
         }
+        Box::pin(self.copy_late_folder_changes(&mount, access)).await?;
         *self.get_slot(attachment).mount.lock() = Some(mount.clone());
         Ok(mount)
     }

@@ -141,9 +141,16 @@ pub async fn join_bucket(context: &Context, mut invitation: String, owner: Optio
         return Err(report_second_bucket(&current));
     }
     let bucket = context.open_bucket(genesis, &profile, &keys, &access).await?;
+    let previous =
+        context.open_session().await.ok().filter(|previous| previous.access.bucket_index != access.bucket_index);
     profile.save_access(&network, &access)?;
     if !file_keys.is_empty() {
         profile.save_file_keys(&network, &file_keys)?;
+    }
+    if let Some(previous) = previous
+        && let Err(error) = Box::pin(super::switch::copy_late_writes(context, &previous)).await
+    {
+        crate::output::print_diagnostic(&format!("warning: {error:#}"));
     }
     let (json, text) = describe_bucket(&bucket);
     context.print_result(json, &text)

@@ -16,7 +16,7 @@ use bucketlog_vault::files::FileError;
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
-use self::late_writes::copy_late_writes;
+pub use self::late_writes::copy_late_writes;
 use super::files::open_vault;
 use super::init::describe_bucket;
 use crate::context::{Context, Session};
@@ -192,6 +192,11 @@ pub async fn switch_bucket(context: &Context, bucket_index: Option<u32>) -> Resu
     let (is_replacement, mut share_paths) = (is_owner && bucket_index.is_some(), Vec::new());
     if !is_owner {
         session.bucket.get_successor_index().await?;
+        if selected_index != access.bucket_index
+            && let Err(error) = Box::pin(copy_late_writes(context, &previous)).await
+        {
+            print_diagnostic(&format!("warning: {error:#}"));
+        }
     } else if !is_replacement {
         client.record_successors(key).await?;
         if selected_index != access.bucket_index

@@ -4,22 +4,19 @@
 //! those that a partition hides from it go on. The writer therefore checks for such writes before it leaves the bucket.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use anyhow::{Context as _, Result, ensure};
-use bucketlog_client::{Bucket, Error};
+use anyhow::{Context as _, Result, bail, ensure};
+use bucketlog_client::Error;
 use bucketlog_proof::EntryKind;
-use bucketlog_proof::market::ReplacementState;
-use bucketlog_vault::files::{Attachment, FileError, Share, Timestamp, Vault, VaultOptions};
+use bucketlog_vault::files::{Attachment, Conflict, FileError, Share, Vault, VaultOptions, VaultPath};
 use tokio::time::{sleep, timeout};
 
 use super::{LOOKUP_TIMEOUT, open_other_bucket};
-use crate::commands::files::{build_vault_options, convert_error};
+use crate::commands::files::{build_vault_options, convert_error, open_vault};
 use crate::context::{Context, Session};
 use crate::output::print_diagnostic;
 
-/// How far the ledger's time in an answer may lag behind the local time of its arrival.
-const MAX_LEDGER_LAG_MS: u64 = 5000;
 /// How long a device waits for a replaced bucket, which is often lost.
 const REPLACED_BUCKET_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -28,9 +25,8 @@ const REPLACED_BUCKET_TIMEOUT: Duration = Duration::from_secs(10);
 /// It does the same in the owner's shared folders, and fails if such a write remains only in a replaced bucket.
 pub async fn copy_late_writes(context: &Context, session: &Session) -> Result<()> {
     let Session { network, profile, access, keys, bucket } = session;
-    // Only the owner can read a replaced bucket.
     if keys.owner_key() != access.owner {
-        return Ok(());
+        return copy_guest_writes(context, session).await;
     }
     // A folder has the cache and the device ID of its vault.
     let options = build_vault_options(profile, network, bucket.id())?;
@@ -51,6 +47,36 @@ pub async fn copy_late_writes(context: &Context, session: &Session) -> Result<()
         result.with_context(|| format!("the shared folder {path} has later writes"))?;
     }
     Ok(())
+}
+
+/// A guest cannot read a replaced bucket, so it copies the files that its cache has, and names the others.
+async fn copy_guest_writes(context: &Context, session: &Session) -> Result<()> {
+    let current = open_last_successor(context, session).await?;
+    let (vault, replaced) = (open_vault(&current).await?, open_vault(session).await?);
+    let (paths, conflicts) = match vault.copy_late_changes(&current.bucket, &replaced).await {
+        // An import that cannot read the old policy keeps no grant.
+        Err(error) if error.is_unauthorized() => {
+            let start = replaced.find_fence_time(session.bucket.client()).await?.map(|(start, _)| start);
+            let paths =
+                Vec::from_iter(replaced.list_own_changes(start.unwrap_or_default()).iter().map(ToString::to_string));
+            bail!(
+                "cannot copy {}, which this device saved after the import; ask the owner to repeat its `bucketlog grant`",
+                paths.join(", ")
+            );
+        }
+        result => result.map_err(convert_error)?,
+    };
+    report_copies(paths, conflicts);
+    Ok(())
+}
+
+fn report_copies(paths: Vec<VaultPath>, conflicts: Vec<Conflict>) {
+    for path in paths {
+        print_diagnostic(&format!("warning: {path} was changed after the import, and is now copied to the new bucket"));
+    }
+    for conflict in conflicts {
+        print_diagnostic(&format!("warning: another version of {} is kept as {}", conflict.path, conflict.copy));
+    }
 }
 
 /// Returns the files of the replaced bucket of `session`, unless it is known to have been fenced in time.
@@ -77,15 +103,15 @@ async fn copy_bucket_writes(
     if policy.as_ref().is_some_and(|policy| policy.get_successor_index(&bucket.id()).is_some()) {
         return Ok(None);
     }
-    let Some(fence_time_ms) = find_fence_time_ms(bucket).await? else { return Ok(None) };
+    let vault = open_vault(session, true).await?;
+    let Some((start, _)) = vault.find_fence_time(bucket.client()).await? else { return Ok(None) };
     if policy.is_none() && !is_imported && !has_imported_last_entry(context, session).await? {
         print_diagnostic(&format!(
             "warning: the new bucket lacks the last entries that this device has seen in the old one, which does not \
              answer; {advice}"
         ));
     }
-    let start = Timestamp::from_system_time(SystemTime::UNIX_EPOCH + Duration::from_millis(fence_time_ms));
-    let vault = open_vault(session, true).await?;
+    let fence_time_ms = start.seconds as u64 * 1000 + u64::from(start.nanoseconds) / 1_000_000;
     let (sequences, deleted_sequences) =
         if policy.is_some() { list_late_blobs(session, &vault, fence_time_ms).await } else { Default::default() };
     let paths = Vec::from_iter(vault.list_own_changes(start).iter().map(ToString::to_string));
@@ -108,14 +134,7 @@ async fn copy_bucket_writes(
         let (paths, conflicts) = result.with_context(|| {
             format!("cannot copy {}, which this device saved after the import; {advice}", paths.join(", "))
         })?;
-        for path in paths {
-            print_diagnostic(&format!(
-                "warning: {path} was changed after the import, and is now copied to the new bucket"
-            ));
-        }
-        for conflict in conflicts {
-            print_diagnostic(&format!("warning: another version of {} is kept as {}", conflict.path, conflict.copy));
-        }
+        report_copies(paths, conflicts);
     }
     let mut missing = Vec::new();
     for sequence in sequences {
@@ -146,20 +165,6 @@ async fn has_imported_last_entry(context: &Context, session: &Session) -> Result
         Err(Error::EntryNotFound { .. }) => Ok(false),
         result => Ok(result?.header.write_id.get_imported_sequence() == Some(sequence)),
     }
-}
-
-/// Returns when the ledger fenced `bucket`, by this device's clock.
-async fn find_fence_time_ms(bucket: &Bucket) -> Result<Option<u64>> {
-    let (state, agreement) = bucket.client().get_replacement_state(bucket.id()).await?;
-    let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let to_local_time = |ledger_time_ms: u64| {
-        let latest_ms = now_ms.saturating_sub(agreement.time_ms.saturating_sub(ledger_time_ms));
-        ledger_time_ms.clamp(latest_ms.saturating_sub(MAX_LEDGER_LAG_MS), latest_ms)
-    };
-    Ok(state
-        .fence_expiry_ms
-        .and_then(|time_ms| time_ms.checked_sub(ReplacementState::FENCE_TIMEOUT_MS))
-        .map(to_local_time))
 }
 
 /// Lists the entries other than those of files that this device has appended since `start_time_ms`, and its entries of

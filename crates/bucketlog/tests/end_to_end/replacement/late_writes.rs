@@ -3,8 +3,24 @@
 use bucketlog::cluster::Signal;
 
 use super::{get_file, start_large_cluster};
-use crate::harness::{Owner, block_on, wait_until};
+use crate::api::{create_device, wait_for_state};
+use crate::harness::{Owner, TestCluster, User, block_on, generate_bytes, wait_until};
 use crate::migration::list_other_providers;
+
+/// Imports `archive` to other providers, and leaves the `primaries` paused.
+fn import_unnoticed(cluster: &TestCluster, user: &User, primaries: &[String; 3]) {
+    // The restart ends the primaries' connections to the ledger, which would otherwise buffer the fence.
+    primaries.iter().for_each(|primary| cluster.pause_node(primary));
+    cluster.kill_node("ledger-0");
+    block_on(cluster.cluster.start_node("ledger-0")).unwrap();
+    let destination = list_other_providers(user, primaries).join(",");
+    user.get_json(&["import", "archive", "--roll-back", "--providers", &destination, "--timeout", "40s"]);
+}
+
+fn resume_without_ledger(cluster: &TestCluster, primaries: &[String; 3]) {
+    cluster.kill_node("ledger-0");
+    primaries.iter().for_each(|primary| cluster.cluster.signal_node(primary, Signal::CONT).unwrap());
+}
 
 #[test]
 fn device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import() {
@@ -20,15 +36,9 @@ fn device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import() {
     device.put_text("rolled-back", "text");
     user.get_json(&["audit", "--full"]);
 
-    // The restart ends the primaries' connections to the ledger, which would otherwise buffer the fence.
-    primaries.iter().for_each(|primary| cluster.pause_node(primary));
-    cluster.kill_node("ledger-0");
-    block_on(cluster.cluster.start_node("ledger-0")).unwrap();
-    let destination = list_other_providers(&user, &primaries).join(",");
-    user.get_json(&["import", "archive", "--roll-back", "--providers", &destination, "--timeout", "40s"]);
+    import_unnoticed(&cluster, &user, &primaries);
     user.put_text("contested", "current");
-    cluster.kill_node("ledger-0");
-    primaries.iter().for_each(|primary| cluster.cluster.signal_node(primary, Signal::CONT).unwrap());
+    resume_without_ledger(&cluster, &primaries);
     ["edited", "contested", "new/file", "Trip/plan"].iter().for_each(|path| device.put_text(path, "late"));
     device.get_json(&["rm", "removed", "--keep-history"]);
     device.get_json(&["rm", "deleted"]);
@@ -50,4 +60,85 @@ fn device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import() {
     appender.assert_failure(&["ls"], b"", 1, &format!("lacks the entries [{sequence}]"));
     appender.get_json(&["switch"]);
     assert_eq!(get_file(&appender, "edited"), "late");
+}
+
+#[test]
+fn guests_members_and_sessions_keep_the_writes_that_a_partitioned_bucket_saved_after_its_import() {
+    let cluster = start_large_cluster();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    ["guest", "session", "Trip/member", "Trip/laptop", "Trip/session"]
+        .iter()
+        .for_each(|path| user.put_text(path, "archived"));
+    let (guest, member) = (cluster.create_user(), cluster.create_owner());
+    guest.join_bucket(&user, &[]);
+    user.share_folder("Trip", &member.user, "Trip", &[]);
+    let laptop = cluster.recover_user(&member.phrase);
+    assert_eq!([get_file(&guest, "guest"), get_file(&laptop, "Trip/laptop")], ["archived"; 2]);
+    member.user.put_text("Trip/rolled-back", "archived");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let session = runtime.block_on(create_device(&cluster).sign_in(&phrase)).unwrap();
+    let old_bucket = session.get_bucket_id();
+    let bases = ["session", "Trip/session"]
+        .map(|path| (path, runtime.block_on(session.read_file(path, None)).unwrap().version));
+    user.get_json(&["export", "archive"]);
+    member.user.put_text("Trip/rolled-back", "omitted");
+    user.get_json(&["audit", "--full"]);
+
+    import_unnoticed(&cluster, &user, &primaries);
+    user.get_json(&["share", "Trip", &member.user.get_key()]);
+    resume_without_ledger(&cluster, &primaries);
+    guest.put_text("guest", "late");
+    member.user.put_text("Trip/member", "late");
+    laptop.put_text("Trip/laptop", "late");
+    laptop.get_stdout(&["put", "-", "Trip/large"], &generate_bytes(200_000));
+    for (path, base) in bases {
+        runtime.block_on(session.write_file(path, "late".into(), Some(base))).unwrap();
+    }
+
+    cluster.start_all();
+    wait_until("the guest notices the import", || (!guest.run_command(&["ls"], b"").status.success()).then_some(()));
+    guest.assert_failure(&["ls"], b"", 1, "cannot copy guest,");
+    guest.join_bucket(&user, &[]);
+    assert_eq!(get_file(&user, "guest"), "late");
+    wait_until("the member has copied its write", || {
+        member.user.run_command(&["get", "Trip/member", "-"], b"");
+        (get_file(&user, "Trip/member") == "late").then_some(())
+    });
+    // The member's other device has recorded the new bucket, and the cache lacks the contents of a large file.
+    laptop.assert_failure(&["get", "Trip/laptop", "-"], b"", 1, "the new bucket lacks Trip/large,");
+    assert_eq!([get_file(&laptop, "Trip/laptop"), get_file(&user, "Trip/laptop")], ["late"; 2]);
+    // An idle session looks for a successor only every 5 minutes.
+    runtime.block_on(async { session.create_document("note").unwrap().set_contents("text".into()).await.unwrap() });
+    wait_until("the session has switched", || (session.get_bucket_id() != old_bucket).then_some(()));
+    runtime.block_on(wait_for_state(&session, async |_| session.read_file("Trip/session", None).await.is_ok()));
+    assert_eq!(
+        ["session", "Trip/session", "Trip/rolled-back"].map(|path| get_file(&user, path)),
+        ["late", "late", "archived"]
+    );
+
+    // A copy that was removed does not return.
+    user.get_json(&["rm", "Trip/member"]);
+    member.user.assert_failure(&["get", "Trip/member", "-"], b"", 1, "Trip/member");
+}
+
+/// An expected failure. See `journal/bugs/known-partitioned-bucket-saves-after-import.md`.
+#[test]
+#[should_panic(expected = "the guest's late entry is not named")]
+fn late_append_of_a_guest_is_reported() {
+    let cluster = start_large_cluster();
+    let (Owner { user, primaries, .. }, guest) = (cluster.create_owner(), cluster.create_user());
+    guest.join_bucket(&user, &[]);
+    guest.append_blob(b"archived");
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["audit", "--full"]);
+    import_unnoticed(&cluster, &user, &primaries);
+    resume_without_ledger(&cluster, &primaries);
+    let sequence = guest.append_blob(b"late");
+
+    cluster.start_all();
+    let stderr = wait_until("the guest notices the import", || {
+        Some(String::from_utf8(guest.run_command(&["ls"], b"").stderr).unwrap())
+            .filter(|text| text.contains("an import"))
+    });
+    assert!(stderr.contains(&format!("lacks the entries [{sequence}]")), "the guest's late entry is not named");
 }
