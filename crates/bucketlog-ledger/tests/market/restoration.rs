@@ -170,6 +170,29 @@ fn sealed_migration_awaits_its_destinations_only_if_it_was_open_at_a_loss() {
 }
 
 #[test]
+fn sealed_migration_that_was_open_at_a_loss_cannot_be_cancelled() {
+    let mut harness = Harness::with_bucket();
+    harness.request_migration(1, Some([3, 4, 5])).unwrap();
+    accept_loss(&mut harness);
+    harness.run_heartbeats(20_000, &[]);
+    harness.report_step(get_provider(0), MigrationStep::PostSeal(create_seal(&harness.get_entry(0).record)));
+    assert!(harness.request_migration(1, None).is_err());
+    assert_eq!(harness.activate_target(0).primaries, get_primaries([3, 4, 5]));
+}
+
+/// An expected failure. The primaries forget the cancelled target, so they can give no consent.
+#[test]
+#[should_panic(expected = "the bucket stays sealed")]
+fn bucket_resumes_if_its_migration_is_cancelled_after_a_loss_and_before_the_seal_is_posted() {
+    let mut harness = Harness::with_bucket();
+    harness.request_migration(1, Some([3, 4, 5])).unwrap();
+    accept_loss(&mut harness);
+    harness.run_heartbeats(20_000, &[]);
+    harness.request_migration(1, None).unwrap();
+    assert_eq!(repeat_activation(&mut harness, 2), 2, "the bucket stays sealed");
+}
+
+#[test]
 fn repair_opens_only_once_the_primaries_have_had_time_to_post_their_seals_after_a_loss() {
     let mut harness = Harness::with_bucket();
     accept_loss(&mut harness);

@@ -40,6 +40,8 @@ pub enum MigrationRejection {
     TooManyRetained { count: usize },
     #[error("the bucket's delegation does not allow operator {operator}, which runs provider {provider}")]
     OperatorNotAllowed { provider: ProviderId, operator: PublicKey },
+    #[error("the ledger may have lost the activation of epoch {epoch}, so it cannot be cancelled; start its providers")]
+    ActivationMayBeLost { epoch: u32 },
 }
 
 impl<S: Store> Ledger<S> {
@@ -78,7 +80,7 @@ impl<S: Store> Ledger<S> {
             Some(_) => (Cause::Manager(signer), PriceLimit::Manager(signer)),
             None => check_field("owner", migration.active.owner, signer).map(|()| (Cause::Owner, PriceLimit::None))?,
         };
-        let Some(primaries) = primaries else { return Ok(self.cancel_migration(migration, epoch, cause)?) };
+        let Some(primaries) = primaries else { return self.cancel_migration(migration, epoch, cause) };
         let target = BucketRecord { epoch, primaries, ..migration.active };
         if target == migration.active || Some(target) == migration.get_target() {
             return Ok(target);
@@ -158,12 +160,16 @@ impl<S: Store> Ledger<S> {
         migration: &mut Migration,
         epoch: u32,
         cause: Cause,
-    ) -> Result<BucketRecord, Rejection> {
+    ) -> Result<BucketRecord, ApplyError> {
         let may_cancel = |open: Cause| open == cause || (cause == Cause::Owner && matches!(open, Cause::Manager(_)));
         if migration.is_open(epoch) && migration.row.open.is_some_and(|open| may_cancel(open.cause)) {
+            // After an abort no primary knows the target, whose reports a resumption needs.
+            if self.awaits_lost_activation(migration)? {
+                return Err(Rejection::from(MigrationRejection::ActivationMayBeLost { epoch }).into());
+            }
             self.abort_migration(migration, AbortReason::Cancelled);
         } else if migration.row.last_abort.is_none_or(|(aborted_epoch, _)| aborted_epoch != epoch) {
-            return Err(MigrationRejection::NotCancellable { epoch }.into());
+            return Err(Rejection::from(MigrationRejection::NotCancellable { epoch }).into());
         }
         Ok(migration.active)
     }

@@ -148,6 +148,26 @@ fn sealed_bucket_resumes_with_a_dead_primary_and_a_restart_after_the_reports() {
     script.check_writes();
 }
 
+/// `X` takes the resumption for the lost migration, so only the reports' targets show it that there is another.
+#[test]
+fn primary_that_does_not_know_the_lost_target_gives_no_consent_to_a_resumption() {
+    let mut script = Script::start_for_migration();
+    seal_for_lost_migration(&mut script, 1, [C, D, E]);
+    [X, C, D, E].into_iter().for_each(|index| script.cut_power(index));
+    let bucket = script.bucket;
+    {
+        // It has the state of a primary that was down during the migration, and has copied the seal since.
+        let mut disk = script.providers[X].disk.0.borrow_mut();
+        let info = &mut disk.current.buckets.get_mut(&bucket).unwrap().state.info;
+        let Role::Active { successor, .. } = &mut info.role else { panic!("X is not active") };
+        (*successor, info.latest_epoch) = (None, 0);
+    }
+    script.power_on(X);
+    script.run_for(60 * SECOND_US);
+    let successor = script.providers[X].disk.0.borrow().current.buckets[&bucket].state.info.get_successor().copied();
+    assert_eq!(successor, Some(build_record(&script, 1, [X, A, B])));
+}
+
 /// `C` and one other primary may have saved writes in the lost epoch.
 #[test]
 fn sealed_bucket_does_not_resume_while_one_destination_may_have_seen_a_lost_activation() {
