@@ -20,6 +20,9 @@ impl Fixture {
     fn start() -> Self {
         let root = create_user();
         run_tar(root.home.path(), &["-xzf", &format!("{DATA_DIRECTORY}/access-0.4.tar.gz")]);
+        // Any other test's cluster may have the relays' ports on the default address. The nodes have this one.
+        let relays_file = root.get_path("cluster/relays.json");
+        fs::write(&relays_file, fs::read_to_string(&relays_file).unwrap().replace("127.0.0.1", "127.66.76.1")).unwrap();
         let [laptop, phone, friend, guest] = ["laptop", "phone", "friend", "guest"].map(|name| {
             let user = User::new(root.network_file.clone());
             fs::rename(root.get_path(name).join(".local"), user.get_path(".local")).unwrap();
