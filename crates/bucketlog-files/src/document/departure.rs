@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::resolution::UNKNOWN_VERSION;
+use super::resolution::{UNKNOWN_REMOVAL, UNKNOWN_VERSION};
 use crate::catalog::{Overwrite, PathRemoval};
 use crate::error::{FileError, Result};
 use crate::log::read_entry;
@@ -28,6 +28,9 @@ impl Vault {
         let scope = self.0.get_queue()?.scope.as_ref();
         let Some(scope) = scope.filter(|scope| Some(scope.id) == removal.location.share) else { return Ok(false) };
         self.refresh_history().await?;
+        if removal.number == UNKNOWN_REMOVAL && self.get_item(&removal.root).is_none() {
+            return Ok(true);
+        }
         let (mut numbers, restoration) = {
             let catalog = &self.0.state.read().catalog;
             let numbers = [&state.location.path, &removal.root].map(|path| catalog.list_removals(path, removal.number));

@@ -16,6 +16,8 @@ use crate::{
 
 /// The [`Location::version`] of a new file in a shared folder whose catalog the editor's process lacks.
 pub(super) const UNKNOWN_VERSION: u64 = u64::MAX;
+/// The [`PathRemoval::number`] of a shared file that is absent after a rollback. No record shows where it has gone.
+pub(super) const UNKNOWN_REMOVAL: u64 = 0;
 /// An attachment may lack this many imports of its folder.
 const MAX_UNRECORDED_IMPORTS: u32 = 16;
 
@@ -166,7 +168,9 @@ impl Shared {
                 let versions = state.location.path.list_ancestors().flat_map(|path| catalog.get_versions(&path));
                 let earlier = versions.filter(|version| version.time < state.open_time).map(|version| version.number);
                 let location = Location { version: earlier.max().unwrap_or(0), ..state.location.clone() };
-                let (root, number) = (location.path.clone(), location.version + 1);
+                let is_absent = state.base.is_some() && catalog.get_current(&location.path).is_none();
+                let (root, number) =
+                    (location.path.clone(), if is_absent { UNKNOWN_REMOVAL } else { location.version + 1 });
                 state.own_location = Some(location.clone());
                 state.removal = Some(PathRemoval { location, root, number });
             }

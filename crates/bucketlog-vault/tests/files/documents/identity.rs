@@ -967,6 +967,29 @@ async fn edit_fails_after_a_rollback_and_a_move_out_of_its_shared_folder() {
 }
 
 #[tokio::test]
+async fn edit_fails_after_a_rollback_if_its_shared_folder_has_no_file_at_its_path() {
+    for is_rename_dropped in [true, false] {
+        let (owner, [laptop, _], member) = create_devices().await;
+        laptop.write_text(if is_rename_dropped { "trip/other" } else { "trip/note" }, "first").await;
+        let attachment = laptop.share_with("trip", &member, "trip").await;
+        let archive = owner.network.read_entries(&attachment);
+        if is_rename_dropped {
+            laptop.rename_path("trip/other", "trip/note").await;
+        }
+        laptop.write_text("trip/note", "second").await;
+        let mut document = open_document(&laptop, "trip/note").await;
+        owner.network.import_entries(&attachment, archive);
+        let laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+        let phone = owner.open_device().await;
+        if !is_rename_dropped {
+            phone.rename_path("trip/note", "trip/other").await;
+        }
+        phone.rename_path("trip/other", "note").await;
+        assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+    }
+}
+
+#[tokio::test]
 async fn edit_in_a_replaced_directory_enters_no_share_of_its_replacement() {
     let (_, [laptop, phone], member) = create_devices().await;
     let destination_version = Some(phone.write_text("project/note", "private").await);
