@@ -339,6 +339,18 @@ async fn aborted_stream_keeps_the_packs_of_another_devices_stream() {
 }
 
 #[tokio::test]
+async fn conflict_copy_is_a_change_only_of_the_devices_that_wrote_its_versions() {
+    let (bucket, path) = (TestBucket::new(), parse_path("note"));
+    let (first, second, reader) = (bucket.open_device().await, bucket.open_device().await, bucket.open_device().await);
+    first.vault.write_file(&path, "first", None).await.unwrap();
+    assert_eq!(second.vault.write_file(&path, "second", None).await.unwrap().conflicts.len(), 1);
+    for (device, expected_count) in [(first, 1), (second, 2), (reader, 0)] {
+        device.vault.refresh().await.unwrap();
+        assert_eq!(device.vault.list_own_changes(Default::default()).len(), expected_count);
+    }
+}
+
+#[tokio::test]
 async fn deletion_works_again_after_appends_have_taken_the_freed_room() {
     let bucket = TestBucket::new();
     let device = bucket.open_device().await;

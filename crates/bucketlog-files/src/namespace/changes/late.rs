@@ -129,10 +129,13 @@ impl Vault {
             }
         }
         paths.retain(|path| get_number(path) >= Some(first_number));
+        // One path that cannot be copied fails its whole group.
+        let (paths, attached_paths): (Vec<_>, _) =
+            paths.into_iter().partition(|path| self.check_detached(path).is_ok());
         let (cached_paths, other_paths): (Vec<_>, _) =
             paths.into_iter().partition(|path| self.can_copy_offline(replaced, path));
         let (mut copied, mut conflicts, mut uncopied, mut cause) = (Vec::new(), Vec::new(), Vec::new(), None);
-        for (paths, is_cached) in [(cached_paths, true), (other_paths, false)] {
+        for (paths, is_cached) in [(cached_paths, true), (other_paths, false), (attached_paths, false)] {
             match self.copy_paths(replaced, &paths).await {
                 Ok(new_conflicts) => {
                     copied.extend(paths);
@@ -157,10 +160,16 @@ impl Vault {
 
     /// Lists the paths whose last change this device has made since `start`, as of the last refresh or the cache.
     pub fn list_own_changes(&self, start: Timestamp) -> Vec<VaultPath> {
-        let is_own = |version: &Version| {
-            version.time >= start && (version.device == self.0.device || version.source_number.is_some())
-        };
         let (root, catalog) = (VaultPath::default(), &self.0.state.read().catalog);
+        let versions = catalog.walk_tree(&root).flat_map(|(_, versions)| versions);
+        let own_numbers: BTreeSet<_> =
+            versions.filter(|version| version.device == self.0.device).map(|version| version.number).collect();
+        // A conflict copy has no device. It belongs to those that have written one of the two versions.
+        let is_own = |version: &Version| {
+            let is_party =
+                |source_number| own_numbers.contains(&source_number) || own_numbers.contains(&version.number);
+            version.time >= start && (version.device == self.0.device || version.source_number.is_some_and(is_party))
+        };
         let changes = catalog.walk_tree(&root).filter(|(_, versions)| versions.last().is_some_and(is_own));
         changes.map(|(path, _)| path.clone()).collect()
     }

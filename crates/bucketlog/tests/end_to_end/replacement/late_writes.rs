@@ -121,6 +121,53 @@ fn guests_members_and_sessions_keep_the_writes_that_a_partitioned_bucket_saved_a
     member.user.assert_failure(&["get", "Trip/member", "-"], b"", 1, "Trip/member");
 }
 
+/// Has a session save `diary` and `project/private` in a replaced vault whose successor shares `project`, and then switch.
+fn write_below_a_later_share(check_session: impl FnOnce(&bucketlog_api::Session)) {
+    let cluster = start_large_cluster();
+    let (Owner { user, phrase, primaries }, member) = (cluster.create_owner(), cluster.create_owner().user);
+    user.put_text("project/plan", "archived");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let session = runtime.block_on(create_device(&cluster).sign_in(&phrase)).unwrap();
+    runtime.block_on(session.read_file("project/plan", None)).unwrap();
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["audit", "--full"]);
+    import_unnoticed(&cluster, &user, &primaries);
+    user.get_json(&["share", "project", &member.get_key()]);
+    resume_without_ledger(&cluster, &primaries);
+    for path in ["diary", "project/private"] {
+        runtime.block_on(session.write_file(path, "late".into(), None)).unwrap();
+    }
+
+    cluster.start_all();
+    wait_until("an edit has reached the successor", || {
+        let text = format!("{:?}", generate_bytes(8));
+        runtime.block_on(async { session.create_document("note").unwrap().set_contents(text.into()).await.unwrap() });
+        user.run_command(&["get", "note", "-"], b"").status.success().then_some(())
+    });
+    wait_until("the session has copied the file", || {
+        user.run_command(&["ls", "diary"], b"").status.success().then_some(())
+    });
+    assert!(!user.run_command(&["get", "project/private", "-"], b"").status.success());
+    assert_eq!(get_file(&user, "diary"), "late");
+    check_session(&session);
+}
+
+#[test]
+fn late_write_below_a_later_share_keeps_no_other_file_from_being_copied() {
+    write_below_a_later_share(|_| {});
+}
+
+/// An expected failure. See `journal/bugs/session-drops-report-of-late-write.md`.
+#[test]
+#[should_panic(expected = "the report has not lasted")]
+fn session_keeps_reporting_a_late_write_that_it_cannot_copy() {
+    write_below_a_later_share(|session| {
+        let has_report = || session.get_status().error.is_some() || !session.get_status().failed_edits.is_empty();
+        wait_until("the status has no error", || (!has_report()).then_some(()));
+        panic!("the report has not lasted");
+    });
+}
+
 /// An expected failure. See `journal/bugs/known-partitioned-bucket-saves-after-import.md`.
 #[test]
 #[should_panic(expected = "the guest's late entry is not named")]
