@@ -8,7 +8,7 @@ Status: fixed if the ledger has the seal, and open otherwise. Rank 3. Found by a
 
 **Fix.** The ledger refuses to cancel a sealed migration that was open at the loss, so the destinations finish it.
 
-**Still open.** A cancellation that arrives before the seal is posted has the same effect. By reading, so has a destination that declines or is full. The primaries would have to keep an aborted target until the resumption, which was not attempted.
+**Still open.** A cancellation that arrives before the seal is posted has the same effect. By reading, so have a destination that declines or is full, and `cancel_managed_migration`. The primaries would have to keep an aborted target until the resumption, which was not attempted.
 
 **Cost.** Such a migration cannot be cancelled for 24 hours, in version 5 of the rules.
 

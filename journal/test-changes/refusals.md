@@ -6,3 +6,5 @@
 | `refusal_by_two_primaries_is_unconfirmed_while_the_third_may_hold_the_entry` | Three forms of `Queued` replace `NoQuorum`, which moves to `refusal_by_two_primaries_is_final`. | `NoQuorum` no longer means that the provider keeps the entry. |
 | The helpers that count referrals or `NoQuorum` in the simulator, and that retry in the provider's tests | They also match `Queued`. | The same events have a new name. |
 | `forwarded_appends_keep_their_order_if_the_leader_learns_of_the_bucket_last` | Its hook discards a `Forward` only if that is the bucket's first message. | It failed once under load, with entry 1 saved last. By reading, the hook had discarded a `Forward` at a primary that had already voted in round 1, and so knew the bucket. The case in the test's name is unchanged. |
+
+An independent model-run check read these. It found two weaker: the hook of the ordering test discards fewer `Forward`s and does not assert that it discards any, and `refuse_forwarded_entry` allows a fixed 10 s. The others are as strict.

@@ -148,24 +148,41 @@ fn sealed_bucket_resumes_with_a_dead_primary_and_a_restart_after_the_reports() {
     script.check_writes();
 }
 
+/// Seals the bucket for a lost migration to primaries that are down, and runs it with `uninformed` primaries. Those have the
+/// state of one that has missed the migration or lost its disk, and has copied the seal since.
+fn run_with_uninformed_primaries(uninformed: &[usize]) -> Script {
+    let mut script = Script::start_for_migration();
+    seal_for_lost_migration(&mut script, 1, [C, D, E]);
+    [C, D, E].iter().chain(uninformed).for_each(|index| script.cut_power(*index));
+    for &index in uninformed {
+        {
+            let mut disk = script.providers[index].disk.0.borrow_mut();
+            let info = &mut disk.current.buckets.get_mut(&script.bucket).unwrap().state.info;
+            let Role::Active { successor, .. } = &mut info.role else { panic!("provider {index} is not active") };
+            (*successor, info.latest_epoch) = (None, 0);
+        }
+        script.power_on(index);
+    }
+    script.run_for(60 * SECOND_US);
+    script
+}
+
 /// `X` takes the resumption for the lost migration, so only the reports' targets show it that there is another.
 #[test]
 fn primary_that_does_not_know_the_lost_target_gives_no_consent_to_a_resumption() {
-    let mut script = Script::start_for_migration();
-    seal_for_lost_migration(&mut script, 1, [C, D, E]);
-    [X, C, D, E].into_iter().for_each(|index| script.cut_power(index));
-    let bucket = script.bucket;
-    {
-        // It has the state of a primary that was down during the migration, and has copied the seal since.
-        let mut disk = script.providers[X].disk.0.borrow_mut();
-        let info = &mut disk.current.buckets.get_mut(&bucket).unwrap().state.info;
-        let Role::Active { successor, .. } = &mut info.role else { panic!("X is not active") };
-        (*successor, info.latest_epoch) = (None, 0);
-    }
-    script.power_on(X);
-    script.run_for(60 * SECOND_US);
-    let successor = script.providers[X].disk.0.borrow().current.buckets[&bucket].state.info.get_successor().copied();
-    assert_eq!(successor, Some(build_record(&script, 1, [X, A, B])));
+    let script = run_with_uninformed_primaries(&[X]);
+    let disk = script.providers[X].disk.0.borrow();
+    let successor = disk.current.buckets[&script.bucket].state.info.get_successor();
+    assert_eq!(successor, Some(&build_record(&script, 1, [X, A, B])));
+}
+
+/// An expected failure. See `journal/bugs/three-uninformed-primaries-fork-bucket.md`.
+#[test]
+#[should_panic(expected = "the bucket has resumed without the lost target")]
+fn bucket_does_not_resume_if_no_primary_knows_the_lost_target() {
+    let script = run_with_uninformed_primaries(&[X, A, B]);
+    let epoch = script.ledger.get_bucket(&script.bucket).record.epoch;
+    assert_eq!(epoch, 0, "the bucket has resumed without the lost target");
 }
 
 /// `C` and one other primary may have saved writes in the lost epoch.
