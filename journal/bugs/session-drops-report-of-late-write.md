@@ -9,4 +9,4 @@ The same test saw, once or twice each, that small files of a `put` of several we
 
 **Not attempted.** The paths must stay in the store and in the status until the application stores or discards them.
 
-**Test.** `session_keeps_reporting_a_late_write_that_it_cannot_copy`, an expected failure.
+**Test.** `session_keeps_reporting_a_late_write_that_it_cannot_copy`, an expected failure that is [ignored for another bug](session-does-not-follow-import-after-partition.md).

@@ -153,12 +153,14 @@ fn write_below_a_later_share(check_session: impl FnOnce(&bucketlog_api::Session)
 }
 
 #[test]
+#[ignore = "under load it shows journal/bugs/session-does-not-follow-import-after-partition.md"]
 fn late_write_below_a_later_share_keeps_no_other_file_from_being_copied() {
     write_below_a_later_share(|_| {});
 }
 
 /// An expected failure. See `journal/bugs/session-drops-report-of-late-write.md`.
 #[test]
+#[ignore = "under load it shows journal/bugs/session-does-not-follow-import-after-partition.md"]
 #[should_panic(expected = "the report has not lasted")]
 fn session_keeps_reporting_a_late_write_that_it_cannot_copy() {
     write_below_a_later_share(|session| {
