@@ -321,7 +321,10 @@ fn collect_files(user: &User, name: &str) {
 }
 
 fn delete_disk(node: &Node) {
-    fs::remove_dir_all(node.data_directory()).unwrap();
+    // A node that was killed just after an earlier deletion has not created the directory again.
+    if node.data_directory().exists() {
+        fs::remove_dir_all(node.data_directory()).unwrap();
+    }
 }
 
 fn copy_directory(source: PathBuf, target: PathBuf) {

@@ -1,0 +1,11 @@
+# A test failed when it deleted a ledger node's disk twice in quick succession
+
+Status: fixed. It affected only a test, and showed once in CI.
+
+**Symptom.** `all_five_nodes_are_replaced_under_load_with_a_crash_after_each_step` failed in `delete_disk` with "No such file or directory".
+
+**Cause.** By reading, two steps of a change followed each other so closely that the node was killed again before it had created its directory.
+
+**Fix.** An absent directory counts as deleted. The faults and the assertions are unchanged.
+
+**Cost.** None.
