@@ -15,6 +15,6 @@ On two such consents the ledger reopens its resumption with that number. It stil
 
 **Wrong guesses.** The first version took two signatures of the unused epoch as the consent, which [could fork](resumption-after-ledger-loss-forks-bucket.md). A shorter timeout forks if the destinations are down for longer. Two reports do not suffice, because one may be a lie, and the liar and the third can co-sign. A destination that retired with its report would ignore a later restoration.
 
-**Cost.** One link message, and one lookup for each retry of an activation that is over 4 s late. The bucket still waits for the 24 hours while a destination is down or has lost its disk, now also after a lost repair.
+**Cost.** One link message, and one lookup for each retry of an activation that is over 4 s late. The bucket still waits while a destination is down or has lost its disk, now also after a lost repair.
 
 **Test.** `sealed_bucket_resumes_in_an_unused_epoch_after_the_ledger_has_lost_its_migration` and the two tests after it, which fail without the fix. The script of the report passes.

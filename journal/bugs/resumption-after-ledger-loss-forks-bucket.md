@@ -1,6 +1,6 @@
 # Old primaries resumed a bucket whose lost epoch had saved writes
 
-Status: fixed, except for the two cases below. Rank 1.
+Status: fixed, except for the case below. Rank 1.
 
 **Found by** an independent model-run test of [the fix for the stall](lost-sealed-migration-stalls-bucket.md), which had caused the first variant.
 
@@ -13,12 +13,25 @@ Status: fixed, except for the two cases below. Rank 1.
 | Nothing else | The seal timed out after 3 s as usual, and the resumption had a new number. |
 
 **Fix.** The ledger inferred a loss from epoch numbers, and now records whether it has opened a migration since its latest accepted loss. If it has not, a seal opens an `UnconfirmedResumption`, which no signature activates.
-Two old primaries end it with a `Resume` step in their own transactions, which nobody can replay for another purpose. A sealed migration that was open at the loss waits for its destinations for 24 hours.
+Two old primaries end it with a `Resume` step in their own transactions, which nobody can replay for another purpose. A sealed migration that was open at the loss waits for its destinations.
 No repair opens in the first 15 s after a loss, in which the primaries post their seals.
 
-**Still open.** The fork remains possible if no provider restores the activation within those 24 hours. It also does if a repair or the owner opens another migration before any old primary has posted the seal, which takes
-old primaries that return later than the ledger. Closing that needs first checkpoints that name their primaries and migration, and the old primaries' consent to every activation. Neither was built, because they change the format of every proof and the normal path of a migration.
+**Second fix.** Two cases remained, and neither needed a new format.
 
-**Cost.** One step and one table in version 5 of the rules. A bucket whose migration was open at a loss and then fails after its seal takes no writes for up to 24 hours, in place of 3 s.
+| Case | Rule |
+|---|---|
+| The wait ended after 24 hours. | It has no timeout. Two old primaries' consent now also ends the wait for a migration that the lost records have replaced, and may name the epoch of a lost resumption. Both used to depend on the timeout. |
+| A repair or the owner opened another migration before any old primary had posted the seal. | A provider posts its seals before `ConfirmRestoration`, and a report of a lost activation posts its seal too. No migration opens until three old primaries have confirmed, or two that are not recovering from a disk loss. Two primaries sign a seal, so one of those has posted it. |
 
-**Test.** `bucket_that_was_sealed_before_a_loss_resumes_only_with_the_consent_of_two_primaries` and the two tests after it. `migration_that_opens_before_a_lost_seal_is_posted_is_not_activated` is an expected failure.
+**Failed attempts.** Both were rejected on paper. Three confirmations would keep a bucket with a dead primary from its repair. The consent of the seal's two signers to each activation would let one of them keep a bucket after any loss.
+
+**Still open.** With one signer of the seal down and the third primary unaware of it, the ledger relies on the other signer. That one may lie, or may have stopped between its co-signature and storing the seal. In the second case it delays its
+confirmation for up to 15 s, in which the round ends if the third primary runs. The ledger and the honest primary are in the state of an execution without a seal and with one dead primary, in which the repair must open.
+By reading, the confirmations also precede the seal of an epoch that is itself restored later, so a migration can open before that seal's next retry.
+
+**Cost.** One step and one table in version 5 of the rules. A bucket that was sealed at a loss takes no writes while a destination of its migration is down or has lost its disk, however long that lasts. Its owner can salvage it, which was run once. Reads meanwhile end at the seal, and a plain `export` calls that complete.
+The same holds for a seal after the loss, if the migration was open then and an old primary has not returned. No bucket is repaired until two of its primaries have confirmed, which takes at least 10 ms for each of their moved buckets, and which a provider of release 0.4 never does.
+
+**Tests.** `bucket_that_was_sealed_before_a_loss_resumes_only_with_the_consent_of_two_primaries` covers the first fix. These failed without the second: `wait_for_a_lost_activation_has_no_timeout`, `migration_that_opens_before_a_lost_seal_is_posted_is_not_activated`,
+`repair_after_a_loss_needs_the_confirmations_of_two_primaries_that_have_their_disks`, `report_of_one_former_primary_keeps_other_migrations_from_opening` and `sealed_bucket_resumes_if_a_lost_migration_has_followed_one_that_the_ledger_knows`.
+`lost_seal_that_two_confirming_primaries_omit_activates_no_other_migration` is an expected failure.

@@ -1,11 +1,15 @@
-# Old primaries that all lack a lost migration's target resume the bucket
+# Old primaries that all lacked a lost migration's target resumed the bucket
 
-Status: open. Rank 1. Found by an independent model-run test of [the previous fix](uninformed-primaries-consent-to-fork.md). The code before that fix forks too.
+Status: fixed. Rank 1. Found by an independent model-run test of [the previous fix](uninformed-primaries-consent-to-fork.md). The code before that fix forked too.
 
-**Symptom.** One old primary is down during a migration. After an accepted ledger loss, the other two lose their disks in turn. While the new primaries are down, the old ones resume, and replace a saved write.
+**Symptom.** One old primary was down during a migration. After an accepted ledger loss, the other two lost their disks in turn. While the new primaries were down, the old ones resumed, and replaced a saved write.
 
-**Cause.** All three take the resumption for a lost change of the plan, whose target is the old primaries, and so count each other's reports.
+**Cause.** The ledger sent the `Opened` record of its `UnconfirmedResumption` to the primaries. All three took it for a lost change of the plan, whose target is the old primaries, and so counted each other's reports.
 
-**Not attempted.** A primary could record whether it has ever seen its successor opened as a migration, and otherwise give no consent. A lost change of the plan would then need one informed primary more.
+**Fix.** That record stays in the history, but is in no feed. A primary's successor is therefore always a migration that the ledger has really opened. A primary without one still reports that it has not been active, and never consents.
 
-**Test.** `bucket_does_not_resume_if_no_primary_knows_the_lost_target`, an expected failure.
+**Wrong guess.** A primary was to record whether it had learned of its successor before the seal. After a disk loss, the feed delivers the resumption before any peer delivers the seal, so that order proves nothing.
+
+**Cost.** A lost change of the plan needs two old primaries that saw it opened, as any other lost migration does.
+
+**Test.** `bucket_does_not_resume_if_no_primary_knows_the_lost_target` failed without the fix. `sealed_bucket_resumes_although_a_continuing_primary_has_missed_the_lost_migration` covers the report.

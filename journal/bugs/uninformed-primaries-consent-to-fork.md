@@ -12,6 +12,6 @@ The bucket resumed on the old primaries, and replaced that write.
 **Wrong guess.** Requiring equal targets stalled `sealed_bucket_resumes_with_a_dead_primary_and_a_restart_after_the_reports`. A primary that has all three reports replaces its target by the old primaries, and its peers may still need its report.
 A report that names the old primaries therefore always counts.
 
-**Cost.** 96 bytes in a message of link protocol 3. If only one old primary knows the lost target, the bucket waits for the 24 hours of the previous fix.
+**Cost.** 96 bytes in a message of link protocol 3. If only one old primary knows the lost target, the bucket waits for a restoration.
 
 **Test.** `primary_that_does_not_know_the_lost_target_gives_no_consent_to_a_resumption`. It failed without the fix.

@@ -1,8 +1,8 @@
 //! The real ledger state machine as one node that is either available or not. Raft is not simulated.
 
 use bucketlog_ledger::state::{
-    AuditAction, AuditCommand, BucketEntry, Command, FeedBatch, Ledger, MemoryStore, Outcome, TICK_INTERVAL_MS,
-    VerifiedBucketRequest, VerifiedRegistration,
+    AuditAction, AuditCommand, BucketEntry, Command, FeedBatch, Ledger, MembershipCommand, MemoryStore, Outcome,
+    TICK_INTERVAL_MS, VerifiedBucketRequest, VerifiedRegistration,
 };
 use bucketlog_proof::devices::DeviceSet;
 use bucketlog_proof::dispute::DisputeOperation;
@@ -78,6 +78,13 @@ impl LedgerNode {
             Ok(VerifiedBucketRequest { owner, bucket_index, primaries: layout.primaries })
         });
         self.apply_command(&Command::CreateBuckets { payer: owner, requests: requests.collect() }, env);
+    }
+
+    /// Records an accepted loss. The test gives the providers the lost records itself.
+    pub fn accept_loss(&mut self, env: &mut Environment) {
+        let membership = bucketlog_proof::Membership { nodes: Vec::new(), changes: Default::default() };
+        let command = MembershipCommand::AcceptLoss { membership, retired_keys: Vec::new(), is_adopted: false };
+        self.apply_command(&Command::Membership(command), env);
     }
 
     /// Registers the next incarnation of `provider`, which is its own operator, and returns it.

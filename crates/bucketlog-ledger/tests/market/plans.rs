@@ -35,7 +35,7 @@ impl Harness {
     }
 
     /// The payer has bought a quota of 7 GiB, which costs 5 times as much as the initial plan, until day 91.
-    fn with_large_plan() -> Self {
+    pub fn with_large_plan() -> Self {
         let mut harness = Self::with_bucket();
         harness.execute_action(PAYER, MarketAction::Purchase(create_purchase(0, 7, 91))).unwrap();
         harness

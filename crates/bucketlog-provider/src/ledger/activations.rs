@@ -76,8 +76,8 @@ fn store_activation(session: &Session, activation: Activation) -> io::Result<()>
     fs::rename(temporary_path, get_path(session, &bucket))
 }
 
-/// Continues after an error, and returns the first one. A bucket that still needs another report is one.
-pub(super) async fn report_activations(session: &Arc<Session>) -> io::Result<()> {
+/// Continues after an error, and returns all errors. A bucket that still needs another report is one.
+pub(super) async fn report_activations(session: &Arc<Session>) -> Vec<io::Error> {
     let task_session = session.clone();
     let list_unproven_buckets = move || {
         let files = match fs::read_dir(get_directory(&task_session)) {
@@ -91,12 +91,15 @@ pub(super) async fn report_activations(session: &Arc<Session>) -> io::Result<()>
         let buckets = files.iter().filter_map(|file| file.file_name().to_str()?.parse().ok());
         io::Result::Ok(buckets.filter(is_unproven).collect())
     };
-    let mut result = Ok(());
-    for bucket in run_blocking(list_unproven_buckets).await? {
-        result = result.and(report_bucket(session, bucket).await);
+    let (buckets, mut errors) = match run_blocking(list_unproven_buckets).await {
+        Ok(buckets) => (buckets, Vec::new()),
+        Err(error) => (Vec::new(), vec![error]),
+    };
+    for bucket in buckets {
+        errors.extend(report_bucket(session, bucket).await.err());
         sleep(STEP_INTERVAL).await;
     }
-    result
+    errors
 }
 
 async fn report_bucket(session: &Arc<Session>, bucket: BucketId) -> io::Result<()> {

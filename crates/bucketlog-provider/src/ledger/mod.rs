@@ -19,6 +19,7 @@ mod registration;
 mod restoration;
 mod revocations;
 mod route;
+mod seals;
 mod submissions;
 
 use bucketlog_proof::{Operation, Transaction};

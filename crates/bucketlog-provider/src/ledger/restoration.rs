@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 use super::activations::report_activations;
 use super::lookups::{STEP_INTERVAL, get_directory, list_stored_buckets, load_file, prepare_directory};
 use super::revocations::restore_revocations;
+use super::seals::post_seals;
 use super::submit_operation;
 use crate::blocking::run_blocking;
 use crate::error::SessionError;
@@ -153,8 +154,7 @@ pub(super) async fn restore_epochs(session: Arc<Session>) -> Result<(), SessionE
     loop {
         wait_for_loss(&session).await;
         let mut backoff = RETRY_BACKOFF;
-        // The reports precede the confirmation, so two former primaries never confirm for a bucket that has left them.
-        while let Err(error) = report_activations(&session).await.and(restore_buckets(&session).await) {
+        while let Err(error) = restore_buckets(&session).await {
             tracing::warn!(%error, "cannot restore every record that the ledger has lost; retrying");
             timeout(backoff.take_delay(), wait_for_loss(&session)).await.ok();
         }
@@ -190,7 +190,9 @@ async fn fetch_unrestored_loss(session: &Session) -> io::Result<Option<u64>> {
 /// proof, because a proof that it does not accept must not keep the devices of all other owners waiting.
 async fn restore_buckets(session: &Arc<Session>) -> io::Result<()> {
     let (task_session, loss_time_ms) = (session.clone(), fetch_unrestored_loss(session).await?);
-    let mut errors = restore_revocations(session).await?;
+    // The reports precede the confirmation, so two former primaries never confirm for a bucket that has left them.
+    let mut errors = report_activations(session).await;
+    errors.extend(restore_revocations(session).await?);
     for bucket in run_blocking(move || list_stored_buckets(&task_session)).await? {
         errors.extend(restore_bucket(session, bucket).await.err());
         errors.extend(restore_closure(session, bucket).await.err());
@@ -201,6 +203,7 @@ async fn restore_buckets(session: &Arc<Session>) -> io::Result<()> {
         cause.is_some_and(|cause| !matches!(cause, LedgerError::Rejected(_)))
     };
     if let Some(loss_time_ms) = loss_time_ms.filter(|_| !errors.iter().any(is_unanswered)) {
+        post_seals(session).await?;
         let operation = Operation::Recovery(RecoveryOperation::ConfirmRestoration { loss_time_ms });
         submit_operation(&session.node, operation).await.map_err(io::Error::other)?;
     }

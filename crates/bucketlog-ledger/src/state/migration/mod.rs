@@ -88,8 +88,8 @@ enum Cause {
     Restoration,
     /// The same primaries continue with a smaller plan.
     PlanReduction,
-    /// A resumption that is never activated, because an accepted loss may have given up an activation. It keeps other
-    /// migrations from opening until a restoration, the consent of two primaries or its timeout ends it.
+    /// A resumption that is not activated, because an accepted loss may have given up an activation. It keeps other
+    /// migrations from opening until a restoration or the consent of two primaries ends it.
     UnconfirmedResumption,
 }
 
@@ -164,6 +164,7 @@ impl<S: Store> Ledger<S> {
     ) -> Result<Option<T>, StoreError> {
         let Some(previous) = self.view().load_migration(bucket)? else { return Ok(None) };
         let mut migration = previous.clone();
+        self.rule_out_lost_activation(&migration)?;
         let result = update(self, &mut migration)?;
         if let Some(open) = previous.row.open.filter(|_| migration.row.open.is_none()) {
             let requester = open.cause.get_requester(previous.active.owner);
@@ -193,10 +194,16 @@ impl<S: Store> Ledger<S> {
     fn open_migration(&mut self, migration: &mut Migration, primaries: Primaries, cause: Cause) -> BucketRecord {
         let (source, uptime_ms) = (migration.active, self.summary.clock.uptime_ms);
         migration.row.latest_epoch += 1;
-        self.record_opening(&source.bucket);
         migration.row.open = Some(OpenMigration { primaries, cause, start_uptime_ms: uptime_ms, byte_count: 0 });
         let target = BucketRecord { epoch: migration.row.latest_epoch, primaries, ..source };
-        self.append_handover_record(MigrationRecord::Opened { source, target }, source, target);
+        let record = MigrationRecord::Opened { source, target };
+        if cause == Cause::UnconfirmedResumption {
+            // A primary that has missed the lost migration would take this one for it, and consent to the resumption.
+            self.append_record(Record::Migration(record), Audience::Nobody);
+        } else {
+            self.record_opening(&source.bucket);
+            self.append_handover_record(record, source, target);
+        }
         self.schedule_check(source.bucket, target.epoch, 0);
         target
     }

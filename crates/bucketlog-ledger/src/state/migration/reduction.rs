@@ -18,6 +18,8 @@ impl<S: Store> Ledger<S> {
         let result = self.update_migration(bucket, |ledger, migration| {
             Ok(if migration.row.open.is_some() {
                 Err(MigrationRejection::AlreadyOpen { epoch: migration.row.latest_epoch })
+            } else if ledger.is_frozen_by_loss(migration)? {
+                Err(MigrationRejection::SealMayBeLost)
             } else if ledger.is_repair_due(migration) {
                 Err(MigrationRejection::RepairDue)
             } else {

@@ -122,6 +122,9 @@ impl<S: Store> Ledger<S> {
     /// An expensive replacement shortens the bucket's paid term without its owner's consent, so only an avoided
     /// provider is a later choice.
     pub(super) fn open_repair(&mut self, migration: &mut Migration, provider: ProviderId) -> Result<(), StoreError> {
+        if self.is_frozen_by_loss(migration)? {
+            return Ok(());
+        }
         let avoided: Vec<ProviderId> = self.view().list_avoided_providers()?.into_keys().collect();
         let mut first_excluded = avoided.clone();
         // A cheap provider that cannot copy the bucket would otherwise be chosen in every attempt.

@@ -4,7 +4,7 @@ use bucketlog_proof::error::check_field;
 use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, ProviderId, ProviderStatus, PublicKey, VerifyError};
 
-use super::{Cause, Migration, MigrationRow, VerifiedMigrationRequest};
+use super::{Cause, Migration, MigrationRow, OpenMigration, VerifiedMigrationRequest};
 use crate::state::allowances::Allowance;
 use crate::state::market::PriceLimit;
 use crate::state::store::{Table, TableId};
@@ -42,6 +42,8 @@ pub enum MigrationRejection {
     OperatorNotAllowed { provider: ProviderId, operator: PublicKey },
     #[error("the ledger may have lost the activation of epoch {epoch}, so it cannot be cancelled; start its providers")]
     ActivationMayBeLost { epoch: u32 },
+    #[error("the ledger has lost records, which may include a migration of this bucket; retry once its primaries run")]
+    SealMayBeLost,
 }
 
 impl<S: Store> Ledger<S> {
@@ -86,6 +88,9 @@ impl<S: Store> Ledger<S> {
             return Ok(target);
         }
         check_next_epoch(&migration.row, epoch, cause).map_err(Rejection::from)?;
+        if self.is_frozen_by_loss(migration)? {
+            return Err(Rejection::from(MigrationRejection::SealMayBeLost).into());
+        }
         self.check_target(&migration.active.primaries, &primaries)?;
         self.enforce_delayed_repair(migration)?;
         for provider in primaries.0.into_iter().filter(|provider| !migration.active.primaries.0.contains(provider)) {
@@ -137,10 +142,12 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
-    /// Aborts the open migration of `bucket` if a manager requested it.
+    /// Aborts the open migration of `bucket` if a manager requested it. If a loss prevents that, a later check does.
     pub(in crate::state) fn cancel_managed_migration(&mut self, bucket: &BucketId) -> Result<(), StoreError> {
         self.update_migration(bucket, |ledger, migration| {
-            if migration.row.open.is_some_and(|open| matches!(open.cause, Cause::Manager(_))) {
+            if migration.row.open.is_some_and(|open| matches!(open.cause, Cause::Manager(_)))
+                && !ledger.is_frozen_by_loss(migration)?
+            {
                 ledger.abort_migration(migration, AbortReason::Cancelled);
             }
             Ok(())
@@ -148,9 +155,20 @@ impl<S: Store> Ledger<S> {
         .map(drop)
     }
 
-    /// Returns true if a manager requested the open migration with a key whose successor has since taken over.
+    /// Returns true if a manager requested the open migration with a key whose successor has since taken over, or if
+    /// the migration was open at the latest loss and the delegation no longer permits it.
     pub(super) fn is_requester_retired(&self, migration: &Migration) -> Result<bool, StoreError> {
-        let Some(Cause::Manager(key)) = migration.row.open.map(|open| open.cause) else { return Ok(false) };
+        let Some(OpenMigration { cause: Cause::Manager(key), start_uptime_ms, .. }) = migration.row.open else {
+            return Ok(false);
+        };
+        if self.summary.rules >= RulesVersion::V5
+            && self.summary.accepted_loss.is_some_and(|loss| start_uptime_ms <= loss.uptime_ms)
+        {
+            let Some(delegation) = self.view().get_delegation(&migration.active.bucket)? else { return Ok(true) };
+            let joining = migration.list_joining();
+            let mut rows = joining.iter().filter_map(|provider| self.providers.get(provider));
+            return Ok(delegation.manager != key || rows.any(|row| !delegation.allows_operator(&row.record.operator)));
+        }
         Ok(self.summary.rules >= RulesVersion::V3 && self.view().get_current_key(&key)? != key)
     }
 
@@ -163,8 +181,7 @@ impl<S: Store> Ledger<S> {
     ) -> Result<BucketRecord, ApplyError> {
         let may_cancel = |open: Cause| open == cause || (cause == Cause::Owner && matches!(open, Cause::Manager(_)));
         if migration.is_open(epoch) && migration.row.open.is_some_and(|open| may_cancel(open.cause)) {
-            // After an abort no primary knows the target, whose reports a resumption needs.
-            if self.awaits_lost_activation(migration)? {
+            if self.is_frozen_by_loss(migration)? {
                 return Err(Rejection::from(MigrationRejection::ActivationMayBeLost { epoch }).into());
             }
             self.abort_migration(migration, AbortReason::Cancelled);

@@ -26,11 +26,12 @@ impl<S: Store> Ledger<S> {
                 {
                     let full_provider = ledger.view().find_full_provider(&step.bucket(), &migration.list_joining())?;
                     let cancellation = ledger.is_requester_retired(migration)?.then_some(AbortReason::Cancelled);
-                    if let Some(reason) = cancellation.or(full_provider.map(AbortReason::DestinationFull)) {
-                        migration.row.is_sealed = true;
-                        ledger.abort_migration(migration, reason);
-                    } else {
-                        ledger.activate_epoch(migration, seal, first_checkpoint)?;
+                    migration.row.is_sealed = true;
+                    match cancellation.or(full_provider.map(AbortReason::DestinationFull)) {
+                        Some(reason) if !ledger.is_frozen_by_loss(migration)? => {
+                            ledger.abort_migration(migration, reason);
+                        }
+                        _ => ledger.activate_epoch(migration, seal, first_checkpoint)?,
                     }
                 }
                 MigrationStep::Resume { source_epoch, epoch, .. } if *source_epoch == migration.active.epoch => {
@@ -43,7 +44,9 @@ impl<S: Store> Ledger<S> {
                     ledger.confirm_copy(migration, sender)?;
                 }
                 MigrationStep::Decline { epoch, .. }
-                    if migration.is_open(*epoch) && migration.list_joining().contains(sender) =>
+                    if migration.is_open(*epoch)
+                        && migration.list_joining().contains(sender)
+                        && !ledger.is_frozen_by_loss(migration)? =>
                 {
                     ledger.abort_migration(migration, AbortReason::DestinationFull(*sender));
                 }
@@ -73,7 +76,7 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Starts the open migration's timeout. If none is open, `update_migration` resumes the bucket at once.
-    fn record_seal(&mut self, migration: &mut Migration, seal: &SignedCheckpoint) {
+    pub(super) fn record_seal(&mut self, migration: &mut Migration, seal: &SignedCheckpoint) {
         if migration.row.is_sealed || !is_seal_of(&migration.active, seal) {
             return;
         }

@@ -18,7 +18,7 @@ const REPAIR_US_PER_BYTE: u64 = 4;
 /// What an entry adds to a copy besides its blob.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 /// The timeout of an owner's migration, and the longest of a repair, for a bucket of up to 691 MB.
-pub(super) const MAX_COPY_TIMEOUT_MS: u64 = 24 * 60 * 60 * 1000;
+const MAX_COPY_TIMEOUT_MS: u64 = 24 * 60 * 60 * 1000;
 /// A larger bucket gets this long per byte, which is 64 kbit/s.
 const MAX_COPY_US_PER_BYTE: u64 = 125;
 /// An owner's migration waits this long, plus a quarter of its age, for a destination that is offline.
@@ -62,7 +62,7 @@ impl<S: Store> Ledger<S> {
     pub(in crate::state) fn check_migration(&mut self, bucket: &BucketId, epoch: u32) -> Result<(), StoreError> {
         self.update_migration(bucket, |ledger, migration| match migration.row.open {
             Some(open) if migration.is_open(epoch) => {
-                if ledger.awaits_lost_activation(migration)? {
+                if ledger.is_frozen_by_loss(migration)? {
                     ledger.schedule_check(*bucket, epoch, ledger.summary.clock.uptime_ms - open.start_uptime_ms);
                     return Ok(());
                 }
@@ -81,7 +81,7 @@ impl<S: Store> Ledger<S> {
     /// Aborts the migration to `epoch` if the seal is still waiting for it.
     pub(in crate::state) fn expire_seal(&mut self, bucket: &BucketId, epoch: u32) -> Result<(), StoreError> {
         self.update_migration(bucket, |ledger, migration| {
-            if migration.is_open(epoch) && !ledger.awaits_lost_activation(migration)? {
+            if migration.is_open(epoch) && !ledger.is_frozen_by_loss(migration)? {
                 ledger.abort_migration(migration, AbortReason::SealTimeout);
             }
             Ok(())

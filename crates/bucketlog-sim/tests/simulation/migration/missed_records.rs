@@ -148,41 +148,77 @@ fn sealed_bucket_resumes_with_a_dead_primary_and_a_restart_after_the_reports() {
     script.check_writes();
 }
 
-/// Seals the bucket for a lost migration to primaries that are down, and runs it with `uninformed` primaries. Those have the
-/// state of one that has missed the migration or lost its disk, and has copied the seal since.
-fn run_with_uninformed_primaries(uninformed: &[usize]) -> Script {
-    let mut script = Script::start_for_migration();
-    seal_for_lost_migration(&mut script, 1, [C, D, E]);
-    [C, D, E].iter().chain(uninformed).for_each(|index| script.cut_power(*index));
+/// Restarts `uninformed` in the state of primaries that have missed the lost migration or lost their disks, and have
+/// copied the seal since. They know only `earlier_target`.
+fn forget_lost_target(script: &mut Script, uninformed: &[usize], earlier_target: Option<BucketRecord>) {
+    uninformed.iter().for_each(|index| script.cut_power(*index));
     for &index in uninformed {
         {
             let mut disk = script.providers[index].disk.0.borrow_mut();
             let info = &mut disk.current.buckets.get_mut(&script.bucket).unwrap().state.info;
             let Role::Active { successor, .. } = &mut info.role else { panic!("provider {index} is not active") };
-            (*successor, info.latest_epoch) = (None, 0);
+            (*successor, info.latest_epoch) = (earlier_target, earlier_target.map_or(0, |target| target.epoch));
         }
         script.power_on(index);
     }
-    script.run_for(60 * SECOND_US);
-    script
 }
 
-/// `X` takes the resumption for the lost migration, so only the reports' targets show it that there is another.
+/// `X` knows at most a change of the plan, so only the reports' targets show it that another migration has replaced that.
 #[test]
 fn primary_that_does_not_know_the_lost_target_gives_no_consent_to_a_resumption() {
-    let script = run_with_uninformed_primaries(&[X]);
-    let disk = script.providers[X].disk.0.borrow();
-    let successor = disk.current.buckets[&script.bucket].state.info.get_successor();
-    assert_eq!(successor, Some(&build_record(&script, 1, [X, A, B])));
+    for (lost_epoch, knows_plan_change) in [(1, false), (2, true)] {
+        let mut script = Script::start_for_migration();
+        seal_for_lost_migration(&mut script, lost_epoch, [C, D, E]);
+        [C, D, E].into_iter().for_each(|index| script.cut_power(index));
+        let expected = knows_plan_change.then(|| build_record(&script, 1, [X, A, B]));
+        forget_lost_target(&mut script, &[X], expected);
+        script.run_for(60 * SECOND_US);
+        let disk = script.providers[X].disk.0.borrow();
+        assert_eq!(disk.current.buckets[&script.bucket].state.info.get_successor(), expected.as_ref());
+    }
 }
 
-/// An expected failure. See `journal/bugs/three-uninformed-primaries-fork-bucket.md`.
 #[test]
-#[should_panic(expected = "the bucket has resumed without the lost target")]
 fn bucket_does_not_resume_if_no_primary_knows_the_lost_target() {
-    let script = run_with_uninformed_primaries(&[X, A, B]);
+    let mut script = Script::start_for_migration();
+    seal_for_lost_migration(&mut script, 1, [C, D, E]);
+    [C, D, E].into_iter().for_each(|index| script.cut_power(index));
+    forget_lost_target(&mut script, &[X, A, B], None);
+    script.run_for(60 * SECOND_US);
     let epoch = script.ledger.get_bucket(&script.bucket).record.epoch;
     assert_eq!(epoch, 0, "the bucket has resumed without the lost target");
+}
+
+#[test]
+fn sealed_bucket_resumes_although_a_continuing_primary_has_missed_the_lost_migration() {
+    for members in [[X, A, B], [X, C, D]] {
+        let mut script = Script::start_for_migration();
+        seal_for_lost_migration(&mut script, 1, members);
+        forget_lost_target(&mut script, &[X], None);
+        script.run_with_writes(SECOND_US);
+        script.check_writes();
+    }
+}
+
+/// The ledger still knows a cancelled migration. It has it open, or has lost only what followed the cancellation.
+#[test]
+fn sealed_bucket_resumes_if_a_lost_migration_has_followed_one_that_the_ledger_knows() {
+    for (is_open, members) in [(true, [A, C, D]), (true, [X, A, B]), (false, [X, A, B])] {
+        let mut script = Script::start_for_migration();
+        script.cut_power(E);
+        let bucket = script.bucket;
+        script.request_migration(bucket, [E, A, B]).unwrap();
+        if !is_open {
+            script.submit_migration_request(bucket, 1, None).unwrap();
+        }
+        script.run_for(SECOND_US);
+        let cluster = &mut *script;
+        cluster.ledger.accept_loss(&mut cluster.env);
+        seal_for_lost_migration(&mut script, 2, members);
+        script.run_with_writes(SECOND_US);
+        script.check_writes();
+        assert_eq!(script.ledger.get_bucket(&bucket).record.primaries, build_record(&script, 0, [X, A, B]).primaries);
+    }
 }
 
 /// `C` and one other primary may have saved writes in the lost epoch.
