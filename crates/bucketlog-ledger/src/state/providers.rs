@@ -157,6 +157,20 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
+    /// Advances the position of `provider` to one that it has signed in the start of its latest heartbeat. Only the
+    /// provider's own heartbeat may announce a restart.
+    pub(super) fn record_signed_position(&mut self, provider: &ProviderId, position: BatchPosition) {
+        let is_earlier = |known: BatchPosition| {
+            (known.incarnation, known.boot_id) == (position.incarnation, position.boot_id)
+                && known.journal_sequence < position.journal_sequence
+        };
+        if self.summary.rules >= super::RulesVersion::V5
+            && self.providers.get(provider).is_some_and(|row| row.position.is_some_and(is_earlier))
+        {
+            self.update_provider_row(provider, |row| row.position = Some(position));
+        }
+    }
+
     pub(super) fn report_reachability(
         &mut self,
         provider: &ProviderId,

@@ -11,8 +11,10 @@ use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::Outcome;
 use bucketlog_store::{Anchor, Store};
 use futures::FutureExt;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::peer_positions::post_peer_positions;
 use super::registration::check_registration;
 use super::submit_operation;
 use crate::audit;
@@ -35,9 +37,13 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
     session.ledger_confirmation.record_registration();
     let mut startup_check = Some(startup_check);
     let store = &session.store;
-    let mut is_failing = false;
+    let backlog = Arc::new(Notify::new());
+    session.spawn_task("peer positions", post_peer_positions(session.clone(), backlog.clone()));
+    // `may_have_backlog` holds from a start or a failure until the first anchor that is sealed after it has been posted.
+    let (mut is_failing, mut may_have_backlog) = (false, true);
     loop {
         let start_time = Instant::now();
+        let is_repeated = !store.list_unconfirmed_anchors().is_empty();
         let anchor = prepare_anchor(store).await?;
         let is_empty = anchor.is_none() && session.position_claim.is_unclaimed();
         let record = AnchorRecord {
@@ -62,6 +68,10 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
             challenges.iter().for_each(|(case, challenge)| audit::start_answer(&session, *case, challenge));
         }
         is_failing = result.is_err();
+        if may_have_backlog && !is_failing && anchor.is_some() {
+            backlog.notify_one();
+        }
+        may_have_backlog = is_failing || (may_have_backlog && is_repeated);
         if !is_failing && !is_empty {
             session.position_claim.confirm_claim(store)?;
         }

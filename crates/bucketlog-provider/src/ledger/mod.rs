@@ -14,6 +14,7 @@ mod lookups;
 mod membership;
 mod migrations;
 mod missed_records;
+mod peer_positions;
 mod position_claim;
 mod registration;
 mod restoration;

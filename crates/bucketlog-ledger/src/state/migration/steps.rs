@@ -19,6 +19,9 @@ impl<S: Store> Ledger<S> {
         if let MigrationStep::ReportActivation { target, seal, first_checkpoint, time_ms } = step {
             return self.record_lost_activation(sender, target, [seal, first_checkpoint], *time_ms);
         }
+        if let MigrationStep::ProveSize(signed) = step {
+            signed.signatures.iter().for_each(|item| self.record_signed_position(&item.signer, item.position));
+        }
         self.update_migration(&step.bucket(), |ledger, migration| {
             match step {
                 MigrationStep::Activate { seal, first_checkpoint }
