@@ -75,8 +75,8 @@ These came up later, and are not settled.
 | With a new ledger beside providers of 0.4, against the order of the upgrade, buckets stalled and receipts were not honored. | Seen once. One bucket that had moved to such providers returned an empty policy. |
 | Appends of large blobs outlive their timeout in an overload. | Up to 61 s with a timeout of 15 s, and all were saved. The progress of earlier uploads postpones the timeout by design. |
 | The simulator's connections survive a provider's restart, and lose requests silently. | Settled. The seeds from 3,000,000,000,000 on reset them, and such a write then takes under 5 s. Earlier seeds keep their traces, in which the provider withholds those answers. |
-| A device of release 0.4 gets the cause of `Queued` as a plain refusal, so it may see a final refusal of a held entry. | By reading. |
-| The client drops a `Queued` reply to a cancelled attempt, and may then miss a forwarded copy. | By reading. |
+| A device of release 0.4 gets the cause of `Queued` as a plain refusal, so it may see a final refusal of a held entry. | [Fixed](../bugs/old-device-gets-final-refusal-of-queued-entry.md) for the holder's answer. |
+| The client drops a `Queued` reply to a cancelled attempt, and may then miss a forwarded copy. | Reproduced against mock providers, and [fixed](../bugs/cancelled-request-hides-forwarded-entry.md). |
 | After `cluster up` has accepted the loss of a moved cluster, `init` exits 4 for 15 s. | Seen twice. |
 | After WebDAV has replaced a directory, `put` warns and skips the displaced files. | Seen once. Earlier code stored them again. |
 | An owner's session failed its reads with "moving to bucket 1" for over 18 s after a partitioned import. | Seen once. |

@@ -176,6 +176,13 @@ impl ClientCore {
         }
         operation.retries.attempt_count += 1;
         operation.retries.backlog_attempt_count = operation.retries.backlog_attempt_count.map(|count| count + 1);
+        if operation.find_attempt(provider_index).is_some_and(|attempt| attempt.phase != Phase::Connecting) {
+            // Only the answer to the cancelled request might name the peers to which the primary has forwarded the entry.
+            let peer_indexes = operation.list_candidates().iter().filter(|index| **index != provider_index);
+            for peer in Vec::from_iter(peer_indexes.map(|index| self.providers[*index].id)) {
+                operation.record_entry_copy(peer, self.now);
+            }
+        }
         self.cancel_attempts(operation, |_, attempt| attempt.provider_index == provider_index);
         let (request_id, now) = (operation.allocate_request_id(), self.now);
         let wait = Wait::new(now);

@@ -117,6 +117,24 @@ async fn refusal_by_two_primaries_is_unconfirmed_while_the_third_may_hold_the_en
     futures::future::join_all(behaviors.map(check_refusal)).await;
 }
 
+/// Primary 0 may have forwarded the entry, and would say so only in its answer to the request that the client cancels.
+#[tokio::test]
+async fn refusal_is_unconfirmed_if_a_cancelled_request_may_have_left_a_copy_at_an_overloaded_primary() {
+    let world = World::start();
+    let bucket = world.open_bucket(LONG_TIMEOUT).await;
+    world.set_all_behaviors(Behavior::Refusing(Refusal::Overloaded));
+    world.set_behavior(0, Behavior::Withholding);
+    let refuse_after_repetition = async {
+        while world.append_indexes.lock().iter().filter(|index| **index == 0).count() < 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        [0, 2].into_iter().for_each(|index| world.set_behavior(index, Behavior::Refusing(Refusal::Unauthorized)));
+    };
+    let (result, ()) = tokio::join!(bucket.append(build_blob(0)), refuse_after_repetition);
+    let (refusal, provider) = (Refusal::Unauthorized, world.get_provider_id(1));
+    assert_eq!(result, Err(Error::Unavailable(UnavailableCause::UnconfirmedRefusal { refusal, provider })));
+}
+
 #[tokio::test]
 async fn refusal_by_two_primaries_is_final() {
     for third in
