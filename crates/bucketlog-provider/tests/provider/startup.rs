@@ -135,7 +135,11 @@ async fn peer_reveals_a_rollback_that_the_ledger_has_not_seen_before_the_disk_ch
 async fn ledger_refuses_the_snapshot_of_a_primary_whose_checkpoint_only_its_peer_has_anchored() {
     let mut cluster = Cluster::start().await;
     let bucket = Bucket::create(&cluster).await;
-    append_anchored_blob(&cluster, &bucket).await;
+    bucket.append_blob(&cluster.connect_provider(0), "old").await;
+    for key in &cluster.keys {
+        let get_position = async || cluster.ledger.get_provider(key.public_key()).await.ok()??.position;
+        wait_until("the ledger has a position", get_position).await;
+    }
     cluster.stop_ledger();
     join_all([1, 2].map(|index| create_snapshot(&cluster, index, 1))).await;
     let blob = vec![2; 500_000];
@@ -147,7 +151,7 @@ async fn ledger_refuses_the_snapshot_of_a_primary_whose_checkpoint_only_its_peer
     let signer_index = wait_until("the ledger has the position of a stopped signer", async || {
         for index in [1, 2] {
             let position = cluster.ledger.get_provider(cluster.keys[index].public_key()).await.ok()??.position?;
-            if position.journal_sequence > 2 * blob.len() as u64 {
+            if position.journal_sequence > blob.len() as u64 {
                 return Some(index);
             }
         }
@@ -159,7 +163,7 @@ async fn ledger_refuses_the_snapshot_of_a_primary_whose_checkpoint_only_its_peer
     assert_refusal(spawn_failing_provider(&cluster, signer_index)).await;
     swap_snapshot(&cluster, signer_index);
     (0..3).for_each(|index| cluster.spawn_provider(index));
-    assert_bucket_continues(&cluster, &bucket, &[&vec![1; 500_000], &blob]).await;
+    assert_bucket_continues(&cluster, &bucket, &[b"old", &blob]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
