@@ -60,8 +60,9 @@ pub fn restore_journal(config: &StoreConfig) -> Result<RestoredJournal, OpenErro
         .map(merge_ranges)
         .ok_or_else(|| refuse("an extra directory still has journal segments of release 0.3 or earlier"))?;
     let roots = Vec::from_iter(disks.iter().map(|disk| disk.root.clone()));
-    let identity = find_identity(&roots[1..])?
-        .ok_or_else(|| refuse("extra_data_directories have no footer; mount their disks, or if they are mounted, follow the runbook for a lost disk"))?;
+    let identity = find_identity(&roots[1..])?.ok_or_else(|| {
+        refuse("extra_data_directories have no footer; mount their disks, or see the runbook on a lost disk")
+    })?;
     identity.check_owner(config)?;
     let disk_ids = read_own_ids(&disks[1..], &identity)?;
     ignore_missing(directory.root.remove_entry(TEMPORARY_NAME))?;
