@@ -50,7 +50,7 @@ The clients completed 867 migrations, 69 imports and 168 revocations of devices 
 
 ## The promises
 
-These are the promises of the brief, of [the guarantees](../docs/reference/guarantees.md) and of the guides that a client's record can show.
+These are the promises of the requirements, of [the guarantees](../docs/reference/guarantees.md) and of the guides that a client's record can show.
 
 | Promise | Comparisons | Violations |
 |---|--:|--:|
@@ -105,7 +105,7 @@ The table has the highest value of any process in each 5 minutes. The faults res
 | The benchmark | Provider | 185, 271, 232, 253, 237, 293 | 246, 315, 342, 332, 273, 312 |
 | | Ledger node | 342, 512, 531, 321, 308, 242 | 95, 102, 107, 108, 119, 120 |
 
-## The brief's three failures
+## The three required failure scenarios
 
 Each is `bucketlog-bench scenario` in a release build, and none had a violation. The machine was busy, so the times show only that.
 
@@ -138,7 +138,7 @@ Its first run, at `553ed438`, had three expectations that were then changed:
 
 ## Not reached
 
-- No store exceeded a few GB. Only the hand-off and the faulty primary ran at the brief's counts, with small blobs.
+- No store exceeded a few GB. Only the hand-off and the faulty primary ran at the required counts, with small blobs.
 - No browser but Chromium ran, and none lost its storage or used a shared folder. The Python and Kotlin bindings, WebDAV and the account daemon did not run.
 - The record cannot show that nodes hold no plaintext, how leaders are chosen, or that credits add up. It trusts the SDK for signatures.
 - No two primaries colluded, no client was modified, and the ledger's nodes did not change. The power losses tore no sector, except in the benchmark.

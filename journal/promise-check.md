@@ -3,7 +3,7 @@
 ## Problem
 
 Every feature had tests by its author, but nothing had run them all at once at full size. A model that wrote none of the
-product listed the promises of the brief, the README and `docs/`, recorded what clients sent and received under faults, and
+product listed the promises of the requirements, the README and `docs/`, recorded what clients sent and received under faults, and
 checked the record with [benchmarks/check_history.py](../benchmarks/check_history.py). The same model wrote the fixes below.
 Another one, which wrote no product code, reviewed them and made [the second check](#the-second-check). [The third check](#the-third-check) has the current results.
 
@@ -234,14 +234,14 @@ nodes on one machine, and killed a node every 7 s during its parts on files, syn
 
 | Source | Promise | Result in run C |
 |---|---|---|
-| Brief | A write is saved only with a majority's checkpoint that includes it. | Held. Signatures rest on the SDK and on `bucketlog verify`, which accepted all 933 files of the users. |
-| Brief | Saved writes survive a minority crash and a migration; `guarantees.md` adds power loss on all nodes. | Held for all 17.4 million, through two power losses on all providers and 44,832 migrations |
-| Brief | One history: no gap and no two roots, also in a hand-off or cutover. | Held, in what clients verified and in all replicas. Providers' own signatures are recorded only on one machine. |
-| Brief | Reads verify, and reflect every write that the reader saw saved. | Held |
-| Brief | A receipt that is not checkpointed in 30 s yields evidence. | 10,723 evidence files verified offline, and no receipt's entry was missing from the final log. A file was not matched to each late receipt. |
-| Brief | A failed storage challenge yields evidence. | Held |
-| Brief | The new set's first checkpoint extends the old root exactly. | Held for every epoch of every bucket, repairs included |
-| Brief, README | Providers never hold plaintext. | A search of all 65 disks, limited to 15 s each, found none of the users' plaintext. |
+| Requirements | A write is saved only with a majority's checkpoint that includes it. | Held. Signatures rest on the SDK and on `bucketlog verify`, which accepted all 933 files of the users. |
+| Requirements | Saved writes survive a minority crash and a migration; `guarantees.md` adds power loss on all nodes. | Held for all 17.4 million, through two power losses on all providers and 44,832 migrations |
+| Requirements | One history: no gap and no two roots, also in a hand-off or cutover. | Held, in what clients verified and in all replicas. Providers' own signatures are recorded only on one machine. |
+| Requirements | Reads verify, and reflect every write that the reader saw saved. | Held |
+| Requirements | A receipt that is not checkpointed in 30 s yields evidence. | 10,723 evidence files verified offline, and no receipt's entry was missing from the final log. A file was not matched to each late receipt. |
+| Requirements | A failed storage challenge yields evidence. | Held |
+| Requirements | The new set's first checkpoint extends the old root exactly. | Held for every epoch of every bucket, repairs included |
+| Requirements, README | Providers never hold plaintext. | A search of all 65 disks, limited to 15 s each, found none of the users' plaintext. |
 | README, `formats.md` | Proofs and evidence verify offline, from the documented formats. | Held with `bucketlog verify`. The Python verifier ran only in the first check, before the formats changed. |
 | `guarantees.md` | A retried entry is appended at most once. | Held |
 | `guarantees.md` | A quorum saves writes, and overload lapses no receipt. | **Not always within 30 s** (finding 13) |
@@ -351,7 +351,7 @@ and a halt would become a fork. A salvage was not tried on these buckets.
 
 ## The check of the nodes of release 0.4
 
-A model-run check, by a tester that wrote none of the changes, covered the [disk confirmation](disk-confirmation.md), the [status `unreachable`](reachability.md), the connector, the upgrade,
+A check, by a model that wrote none of the changes, covered the [disk confirmation](disk-confirmation.md), the [status `unreachable`](reachability.md), the connector, the upgrade,
 [ledger time](ledger-time.md) and the new index. It used `dev` builds on one loaded machine, with five ledger nodes and five or six providers.
 Its record and checker are outside the repository. The checker recomputes roots, deletions and policies from the formats, and was not changed.
 
@@ -428,7 +428,7 @@ The receipts' times were not compared with ledger time in these runs.
 
 ## The fifth check
 
-A model-run check, by a tester that wrote none of the changes, covered the [workers](workers.md), the links, [writer authenticators](writer-authenticators.md) and withdrawals,
+A check, by a model that wrote none of the changes, covered the [workers](workers.md), the links, [writer authenticators](writer-authenticators.md) and withdrawals,
 [supply leases](supply-leases.md), [bulk disks](bulk-disks.md) and [online repair](footers.md). It used the previous check's checker without a change, on one loaded machine, with five ledger nodes and
 five or six providers of 2 or 4 threads. The data was on tmpfs. Bulk disks had a window of 1 MiB, and the scrub an interval of 8 s. The record and the scripts are outside the repository.
 
@@ -488,7 +488,7 @@ That step failed for every provider in the first nine, because its new device ne
 
 ## The sixth check
 
-A model-run check, by a tester that wrote none of the changes, covered the [receipt rule](receipt-timing.md), the [admission controller](admission-controller.md), the [compact journal](bytes-per-write.md), its
+A check, by a model that wrote none of the changes, covered the [receipt rule](receipt-timing.md), the [admission controller](admission-controller.md), the [compact journal](bytes-per-write.md), its
 [parity](journal-parity.md) and [spilling](full-data-directory.md), [link selection](link-selection.md), device keys, shared folders, `mv` and WebDAV. It used the previous checker without a change, and `dev` builds on one machine
 with a load average of 5 to 250. Each disk of a provider with bulk disks was its own tmpfs, which shrank to make it full. The record and the scripts are outside the repository.
 

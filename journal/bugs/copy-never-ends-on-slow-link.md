@@ -25,5 +25,5 @@ range for an hour. Measured rates mistake a handshake or small responses for a s
 copy and doubles the time.
 
 **Test.** `migration_ends_at_the_rate_of_its_link`, `disk_recovery_ends_at_the_rate_of_its_link` and `source_that_sends_slowly_*` in the simulator.
-`empty_disk_recovers_over_a_slow_link`, `repair_over_a_slow_link_outlasts_the_reads_that_need_it` and `link_stays_open_while_a_frame_arrives`
+`empty_disk_recovers_over_a_slow_link`, `repair_over_a_slow_link_outlasts_the_reads_that_need_it` and `link_stays_open_while_a_frame_arrives_and_closes_once_it_is_silent`
 on real connections. The original script moved 8 MiB at 300 KB/s in 29 s.

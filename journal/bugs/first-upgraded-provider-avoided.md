@@ -20,6 +20,4 @@ The provider's log shows that the releases share neither the link's frames nor t
 writes, it therefore fails challenges. Stopping those writes would break W5 and lapse the peers' receipts instead. That leaves a second,
 first-release peer protocol in the provider, which was not built.
 
-**Test.** An expected failure.
-
-**Since 0.4.** Nodes [refuse the programs of earlier releases](../release-refusal.md), so this can no longer be triggered, and its script is deleted.
+**Since 0.4.** Nodes [refuse the programs of earlier releases](../release-refusal.md), so this can no longer be triggered, and its expected-failure script is deleted.
