@@ -77,6 +77,6 @@ These came up later, and are not settled.
 | The simulator's connections survive a provider's restart, and lose requests silently. | Settled. The seeds from 3,000,000,000,000 on reset them, and such a write then takes under 5 s. Earlier seeds keep their traces, in which the provider withholds those answers. |
 | A device of release 0.4 gets the cause of `Queued` as a plain refusal, so it may see a final refusal of a held entry. | [Fixed](../bugs/old-device-gets-final-refusal-of-queued-entry.md) for the holder's answer. |
 | The client drops a `Queued` reply to a cancelled attempt, and may then miss a forwarded copy. | Reproduced against mock providers, and [fixed](../bugs/cancelled-request-hides-forwarded-entry.md). |
-| After `cluster up` has accepted the loss of a moved cluster, `init` exits 4 for 15 s. | Seen twice. |
+| After `cluster up` has accepted the loss of a moved cluster, `init` exits 4 for 15 s. | [Fixed](../bugs/cluster-up-returns-before-resumption.md). |
 | After WebDAV has replaced a directory, `put` warns and skips the displaced files. | Seen once. Earlier code stored them again. |
 | An owner's session failed its reads with "moving to bucket 1" for over 18 s after a partitioned import. | Seen once. |

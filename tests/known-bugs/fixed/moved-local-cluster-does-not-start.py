@@ -25,6 +25,9 @@ def run_test(cluster):
     if result.returncode != 0:
         nodes = cluster.run_cluster_command("status", check=False).stdout.decode()
         return 1, f"`cluster up` exited {result.returncode}: {result.stderr.decode()[:400]}; status: {nodes}"
+    result = cluster.run_command("--timeout", "5s", "init", profile="second", check=False)
+    if b"restoring the records" in result.stderr:
+        return 1, f"`init` exited {result.returncode} after `cluster up`: {result.stderr.decode()}"
     contents = cluster.run_command("get", "note", "-").stdout
     return int(contents != b"note"), f"the note is {contents!r}"
 

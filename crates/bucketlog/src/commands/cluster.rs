@@ -1,10 +1,11 @@
 //! `cluster up`, `status`, `start`, `stop` and `down`.
 
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use bucketlog::cluster::{Cluster, ClusterOptions, Health, Process, Role};
+use bucketlog::cluster::{Cluster, ClusterOptions, Health, Node, Process, Role};
 use bucketlog::node::NodeSetup;
 use bucketlog_ledger::{LedgerConfig, resume_ledger};
 use futures::future::join_all;
@@ -88,9 +89,11 @@ async fn start_cluster(cluster: &Cluster, signals: &mut SignalGuard) -> Result<(
     let mut stopped_processes = cluster.list_processes();
     stopped_processes.retain(|process| matches!(cluster.get_pid(&process.name), Ok(None)));
     let start_nodes = async {
+        let mut start = pin!(cluster.start_all());
         tokio::select! {
-            result = cluster.start_all() => result,
-            Err(error) = resume_copied_ledger(cluster) => Err(error),
+            result = &mut start => result,
+            // The nodes are ready before the ledger accepts owners' transactions again, so both must finish.
+            node = wait_for_copied_ledger(cluster) => tokio::try_join!(start, resume_copied_ledger(node)).map(drop),
         }
     };
     let result = signals.run_until_signal(start_nodes).await;
@@ -100,20 +103,24 @@ async fn start_cluster(cluster: &Cluster, signals: &mut SignalGuard) -> Result<(
     result
 }
 
-/// Resumes the ledger if it waits because the cluster's directory was copied, or moved to another file system.
-async fn resume_copied_ledger(cluster: &Cluster) -> Result<()> {
+/// Returns a ledger node that waits because the cluster's directory was copied, or moved to another file system.
+async fn wait_for_copied_ledger(cluster: &Cluster) -> &Node {
     loop {
         sleep(COPY_POLL_INTERVAL).await;
         for node in cluster.get_nodes(Role::Ledger) {
             if node.has_only_copied_disks().await {
-                print_diagnostic(
-                    "warning: the ledger's data is a copy, so it resumes without anything that the original has committed since",
-                );
-                let NodeSetup { key, genesis, .. } = NodeSetup::<LedgerConfig>::load(&node.config_file())?;
-                return Ok(resume_ledger(&key, &genesis, true).await.map(drop)?);
+                return node;
             }
         }
     }
+}
+
+async fn resume_copied_ledger(node: &Node) -> Result<()> {
+    print_diagnostic(
+        "warning: the ledger's data is a copy, so it resumes without anything that the original has committed since",
+    );
+    let NodeSetup { key, genesis, .. } = NodeSetup::<LedgerConfig>::load(&node.config_file())?;
+    Ok(resume_ledger(&key, &genesis, true).await.map(drop)?)
 }
 
 fn describe_ready_cluster(cluster: &Cluster, is_default: bool) -> String {
