@@ -29,7 +29,12 @@ const RESIGNATION_INTERVAL: Duration = Duration::from_secs(30);
 pub async fn watch_step_delay(node: &Node, replica: &Replica) -> io::Result<Infallible> {
     let mut slow_sample_count = 0;
     loop {
-        let delay = WAKE_UPS_PER_COMMIT * measure_wake_up_delay().await? + node.get_majority_round_trip(replica);
+        // At the task limit, a missing sample must not restart the replica.
+        let Ok(wake_up_delay) = measure_wake_up_delay().await else {
+            tokio::time::sleep(SAMPLE_PERIOD).await;
+            continue;
+        };
+        let delay = WAKE_UPS_PER_COMMIT * wake_up_delay + node.get_majority_round_trip(replica);
         let delay_us = delay.as_micros() as u64;
         *replica.step_delay_us.lock() = Some(delay_us);
         let voters = replica.get_roles().get_all_voters();

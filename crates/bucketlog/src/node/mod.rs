@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::config::{KEY_FILE_NAME, NodeSetup, ProviderIdentity, Role, create_bootstrap_file, write_node_config};
 pub(crate) use self::process::PARENT_PID_VARIABLE;
-use self::process::build_runtime;
+use self::process::{build_runtime, explain_task_limit};
 pub use self::process::{prepare_process, raise_open_file_limit};
 use crate::files::check_public_address;
 
@@ -76,5 +76,5 @@ pub fn run_provider_node_with<F: Future<Output = Result<()>>>(
     let result = runtime.block_on(async { run_provider(config, key, genesis).await });
     // An active store is closed by now. A read-only start may still rebuild the index, and a read may hang on a bulk disk.
     runtime.shutdown_timeout(BLOCKING_TASK_TIMEOUT);
-    result
+    result.map_err(explain_task_limit)
 }
