@@ -22,6 +22,9 @@ ledger, it observes the same in both runs, so it must sign the same date. In the
 [fined for an honored receipt](partition-backdates-receipts.md). So in this run it is 40 s ahead, wherever the ledger resumes. The provider's own clock does not help, because a slow one makes the runs equal again.
 The providers could report the outage's length, but they are not trusted, and they are paid for each second that they add.
 
+The proof has one premise: a provider that cannot reach the ledger still issues receipts. If it issued none once its reading is a few seconds old, none would be post-dated. But then a late save would yield no evidence
+in any outage or partition, instead of only in this one. Receipts with more fields do not help, because the provider observes the same in both runs.
+
 **A second trigger is fixed.** While ledger time was ahead of the clocks, all estimates together added at most an hour, even if no clock had changed. So an outage of 2 hours post-dated receipts by one. That limit dates from when every election was estimated.
 Under version 5 of the rules it is 3 days, which is what [a wrong clock can add anyway](wrong-clocks-after-reboot-drain-escrow.md). It cannot be dropped: clocks that alternate at each reboot would advance payments without bound. An estimate from a backward step keeps
 the limit of an hour, because a hardware clock in local time would otherwise put ledger time 10 hours ahead for 40 days. `outage_of_up_to_three_days_with_a_reboot_advances_ledger_time_by_its_length_whatever_the_lead` fails without that change.

@@ -14,6 +14,10 @@ Meanwhile the ledger works, logs a warning, and exports `bucketlog_ledger_untrus
 
 **What remains.** An error of up to 3 days is charged at once. It cannot end a term that the daemon renews. A larger error that nobody corrects is charged in the end, because a real outage must be.
 
+No rule is right in both cases. After a real outage of 2 days, and after a reboot with clocks that are 2 days ahead, the nodes have the same disks and readings, so they choose the same ledger time. If it advances, the second case pays for 2 days,
+because ledger time never decreases. If it waits, the first case's providers have dated their receipts up to 2 days after it, which is [a worse bug](reboot-with-clock-correction-hides-outage.md). The limit of 3 days only selects the outages that get each cost.
+Separate clocks for billing and for receipts would avoid that choice, but they change the ledger's stored `Clock`, and the time by which providers check `paid_until_ms`.
+
 | Option | Outcome |
 |---|---|
 | Billing by uptime, or a part of each outage | Rejected on paper. It leaves providers unpaid, and changes what each signed `paid_until_ms` means. |

@@ -92,6 +92,9 @@ pub enum Input {
     LedgerTime {
         time_ms: u64,
     },
+    /// The readings so far are from peers, who could backdate receipts with them. The shard only votes and forwards until
+    /// the next [`Self::LedgerTimeBound`].
+    UnconfirmedTime,
     /// The ledger has answered `time_ms` to a query that was sent after `request_us`, on the shard's monotonic clock.
     LedgerTimeBound {
         time_ms: u64,
@@ -146,6 +149,7 @@ impl Input {
             | Self::LinkSecret { .. }
             | Self::LedgerLink { .. }
             | Self::LedgerTime { .. }
+            | Self::UnconfirmedTime
             | Self::LedgerTimeBound { .. }
             | Self::Provider(_) => None,
         }

@@ -15,6 +15,8 @@ const MAX_ANSWER_AGE_MS: u64 = 3000;
 pub(crate) struct ReceiptClock {
     /// The ledger time at monotonic time 0, according to each of the latest readings.
     origins_ms: [Option<u64>; READING_COUNT],
+    /// True while the estimate must date no proposal.
+    pub is_unconfirmed: bool,
 }
 
 impl ReceiptClock {
@@ -28,6 +30,7 @@ impl ReceiptClock {
     pub fn limit_estimate(&mut self, time_ms: u64, request_us: u64) {
         let max_origin_ms = time_ms.saturating_add(MAX_ANSWER_AGE_MS).saturating_sub(request_us / 1000);
         self.origins_ms.iter_mut().flatten().for_each(|origin_ms| *origin_ms = max_origin_ms.min(*origin_ms));
+        self.is_unconfirmed = false;
     }
 
     pub fn has_reading(&self) -> bool {

@@ -11,6 +11,8 @@ use crate::Losses;
 const MIN_WITNESS_COUNT: usize = 2;
 /// A witness confirms the local clock if its estimate of ledger time is at most this far from it.
 const MAX_CONFIRMING_OFFSET_MS: u64 = 2000;
+/// While the ledger distrusts a step of its nodes' clocks, its time is behind them by more than this.
+const MIN_LEDGER_LAG_MS: i64 = 3_600_000;
 
 /// What a read-only open has found.
 #[derive(Clone, Debug, Default)]
@@ -84,8 +86,9 @@ pub enum StartupInput {
 pub enum Decision {
     /// Exit, and leave every disk unchanged.
     Refuse(Outdated),
-    /// Activate the store, and serve in the disk's incarnation.
-    Serve { incarnation: u32, is_ledger_confirmed: bool, clock_offset_ms: i64 },
+    /// Activate the store, and serve in the disk's incarnation. Unless `is_time_confirmed`, only witnesses vouch for
+    /// `clock_offset_ms`, so it must date no proposal.
+    Serve { incarnation: u32, is_ledger_confirmed: bool, clock_offset_ms: i64, is_time_confirmed: bool },
     /// Activate the store, and register the next incarnation. If `is_rolled_back`, the disk may lack any of its votes.
     Register { is_rolled_back: bool, clock_offset_ms: i64 },
 }
@@ -142,9 +145,12 @@ impl<F: Fn(&BatchPosition) -> bool> Startup<F> {
         let peers = self.peers.as_ref()?;
         let is_current = outdated.is_none() && !disk.has_lost_state && !disk.is_superseded;
         match (disk.last_incarnation.filter(|_| is_current), self.ledger) {
-            (Some(incarnation), Some(LedgerAnswer { clock_offset_ms, .. })) => {
-                Some(Decision::Serve { incarnation, is_ledger_confirmed: true, clock_offset_ms })
-            }
+            (Some(incarnation), Some(LedgerAnswer { clock_offset_ms, .. })) => Some(Decision::Serve {
+                incarnation,
+                is_ledger_confirmed: true,
+                clock_offset_ms,
+                is_time_confirmed: true,
+            }),
             (None, Some(LedgerAnswer { position, clock_offset_ms, .. })) => {
                 // The position of a later incarnation shows only that another disk has run.
                 let is_lost = |position: BatchPosition| {
@@ -177,9 +183,21 @@ impl<F: Fn(&BatchPosition) -> bool> Startup<F> {
             peer.state.get_witnessed_position().is_some_and(|position| position.incarnation == incarnation)
         };
         let offsets_ms = peers.iter().filter(is_witness).map(|peer| peer.clock_offset_ms);
+        let (mut lagging_offsets_ms, current_offsets_ms): (Vec<i64>, Vec<i64>) =
+            offsets_ms.clone().partition(|offset_ms| *offset_ms < -MIN_LEDGER_LAG_MS);
+        if lagging_offsets_ms.len() >= MIN_WITNESS_COUNT && current_offsets_ms.len() < MIN_WITNESS_COUNT {
+            lagging_offsets_ms.sort_unstable();
+            let clock_offset_ms = lagging_offsets_ms[lagging_offsets_ms.len() / 2];
+            return Some(Decision::Serve {
+                incarnation,
+                is_ledger_confirmed: false,
+                clock_offset_ms,
+                is_time_confirmed: false,
+            });
+        }
         let (mut offsets_ms, other_offsets_ms): (Vec<i64>, Vec<i64>) =
             offsets_ms.partition(|offset_ms| offset_ms.unsigned_abs() <= MAX_CONFIRMING_OFFSET_MS);
-        // Registration is free, so any number of witnesses can lie. They may delay a start, but never set its time.
+        // Registration is free, so any number of witnesses can lie. They may delay a start, but never date its proposals.
         if offsets_ms.len() < MIN_WITNESS_COUNT || other_offsets_ms.len() >= MIN_WITNESS_COUNT {
             return None;
         }
@@ -187,7 +205,7 @@ impl<F: Fn(&BatchPosition) -> bool> Startup<F> {
         offsets_ms.push(0);
         offsets_ms.sort_unstable();
         let clock_offset_ms = offsets_ms[offsets_ms.len() / 2];
-        Some(Decision::Serve { incarnation, is_ledger_confirmed: false, clock_offset_ms })
+        Some(Decision::Serve { incarnation, is_ledger_confirmed: false, clock_offset_ms, is_time_confirmed: true })
     }
 
     fn is_missing(&self, position: &BatchPosition) -> bool {
@@ -225,7 +243,7 @@ mod tests {
     }
 
     fn build_serve(is_ledger_confirmed: bool, clock_offset_ms: i64) -> Option<Decision> {
-        Some(Decision::Serve { incarnation: 2, is_ledger_confirmed, clock_offset_ms })
+        Some(Decision::Serve { incarnation: 2, is_ledger_confirmed, clock_offset_ms, is_time_confirmed: true })
     }
 
     #[test]
@@ -317,6 +335,31 @@ mod tests {
                 offsets_ms.iter().map(|&clock_offset_ms| PeerAnswer { clock_offset_ms, ..build_witness(COVERED) });
             let decision = compute_decision(build_disk(), [Peers(peers.collect()), LedgerTimeout]);
             assert_eq!(decision, expected_ms.and_then(|offset_ms| build_serve(false, offset_ms)), "{offsets_ms:?}");
+        }
+    }
+
+    #[test]
+    fn witnesses_that_report_lagging_ledger_time_confirm_the_disk_but_not_the_time() {
+        const LAG_MS: i64 = -5 * 24 * 3_600_000;
+        for (offsets_ms, expected_ms) in [
+            (vec![LAG_MS, LAG_MS - 2], Some(LAG_MS)),
+            (vec![LAG_MS, LAG_MS, i64::MIN, 0], Some(LAG_MS)),
+            (vec![LAG_MS, 0], None),
+            (vec![LAG_MS, LAG_MS, 3, 5], None),
+        ] {
+            let peers =
+                offsets_ms.iter().map(|&clock_offset_ms| PeerAnswer { clock_offset_ms, ..build_witness(COVERED) });
+            let expected = expected_ms.map(|clock_offset_ms| Decision::Serve {
+                incarnation: 2,
+                is_ledger_confirmed: false,
+                clock_offset_ms,
+                is_time_confirmed: false,
+            });
+            assert_eq!(
+                compute_decision(build_disk(), [Peers(peers.collect()), LedgerTimeout]),
+                expected,
+                "{offsets_ms:?}"
+            );
         }
     }
 }

@@ -36,11 +36,18 @@ pub(crate) struct LedgerConfirmation {
     /// True once this session has compared the ledger's record with the disk, and has updated that record.
     is_registration_current: watch::Sender<bool>,
     pub time: Mutex<LedgerTime>,
+    /// False if the first `time` is from witnesses that contradict the local clock.
+    pub is_initial_time_confirmed: bool,
 }
 
 impl LedgerConfirmation {
-    pub fn new(is_confirmed_at_startup: bool, time: LedgerTime) -> Self {
-        Self { is_confirmed_at_startup, is_registration_current: watch::Sender::new(false), time: time.into() }
+    pub fn new(is_confirmed_at_startup: bool, time: LedgerTime, is_initial_time_confirmed: bool) -> Self {
+        Self {
+            is_confirmed_at_startup,
+            is_registration_current: watch::Sender::new(false),
+            time: time.into(),
+            is_initial_time_confirmed,
+        }
     }
 
     pub fn record_registration(&self) {

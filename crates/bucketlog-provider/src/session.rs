@@ -142,6 +142,12 @@ pub(crate) async fn run_session(
     // No receipt is dated by the local clock, even while the ledger is down.
     let time_ms = session.ledger_confirmation.time.lock().get_time_ms();
     session.shards.broadcast_input(Input::LedgerTime { time_ms });
+    if !session.ledger_confirmation.is_initial_time_confirmed {
+        tracing::warn!(
+            "the peers' ledger time is far behind the local clock, so this provider leads no round until the ledger answers"
+        );
+        session.shards.broadcast_input(Input::UnconfirmedTime);
+    }
     worker::start_workers(&session).map_err(RunError::from)?;
     let feed_session = session.clone();
     session.spawn_task("feed", async move {

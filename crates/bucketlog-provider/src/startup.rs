@@ -68,11 +68,12 @@ pub(crate) async fn activate_store(
         }
     };
     check_store(store)?;
+    let is_time_confirmed = !matches!(decision, Decision::Serve { is_time_confirmed: false, .. });
     let (incarnation, is_rolled_back, is_ledger_confirmed, clock_offset_ms) = match decision {
         Decision::Refuse(reason) => {
             return Err(RunError::UnacceptedDisk { reason, consent_file: get_consent_file(&node.config) }.into());
         }
-        Decision::Serve { incarnation, is_ledger_confirmed, clock_offset_ms } => {
+        Decision::Serve { incarnation, is_ledger_confirmed, clock_offset_ms, .. } => {
             (Some(incarnation), false, is_ledger_confirmed, clock_offset_ms)
         }
         Decision::Register { is_rolled_back, clock_offset_ms } => (None, is_rolled_back, true, clock_offset_ms),
@@ -96,7 +97,7 @@ pub(crate) async fn activate_store(
         Some(incarnation) => incarnation,
         None => register_incarnation(node, store, entry).await?,
     };
-    Ok((incarnation, LedgerConfirmation::new(is_ledger_confirmed, time)))
+    Ok((incarnation, LedgerConfirmation::new(is_ledger_confirmed, time, is_time_confirmed)))
 }
 
 fn inspect_disk(node: &Node, store: &Store) -> Result<DiskState, RunError> {

@@ -156,6 +156,7 @@ impl Bucket {
 
     fn is_round_open(&self, context: &Context<impl Storage>) -> bool {
         self.can_join_round(context)
+            && !context.receipt_clock.is_unconfirmed
             && self.decision.is_none()
             && self.phase.round().is_none_or(|round| round.ballot == Ballot::Open)
             && self.has_quorum(context)
@@ -251,11 +252,11 @@ impl Bucket {
         }
     }
 
-    /// Returns true if its peers or the ledger have found this primary slow, and a peer can lead. Clients do not know that,
-    /// so only a refusal makes them stop waiting for this primary's steps. See `journal/slow-leaders.md`.
+    /// Returns true if its peers or the ledger have found this primary slow, or it cannot date proposals, and a peer can lead.
+    /// Clients do not know that, so only a refusal makes them stop waiting for this primary's steps. See `journal/slow-leaders.md`.
     fn is_deferring_to_peers(&self, context: &Context<impl Storage>) -> bool {
         let own = self.get_peer(context, self.own_index);
-        (own.is_deprioritized || own.is_deferring)
+        (own.is_deprioritized || own.is_deferring || context.receipt_clock.is_unconfirmed)
             && self.list_peer_indexes().into_iter().any(|index| self.get_peer(context, index).can_lead())
     }
 
