@@ -1,12 +1,27 @@
-# A ledger disk that is restored over its own files counts as intact
+# A ledger disk that was restored over its own files counted as intact
 
-Status: open. Rank 1. Found by an independent model-run test.
+Status: fixed, except for a backup of a node's last 250 ms. Rank 1. Found by an independent model-run test.
 
-**Symptom.** After `cp -r backup/. data/` on one node, `ledger resume` exits 0 without a committed transfer. After that or `cp -a backup/. data/` on every node, the ledger starts by itself without it.
+**Symptom.** After `cp -r backup/. data/` on one node, `ledger resume` exited 0 without a committed transfer. After that or `cp -a backup/. data/` on every node, the ledger started by itself without it.
 
-**Cause.** [The detection of copies](restored-ledger-disks-lose-records.md) needs a new file, or a change time that differs from the modification time. `cp -r` leaves neither. `cp -a` leaves the second, which
-a `chmod` or `chown` without effect leaves too, so it counts only if another disk is absent or empty. In that case such a `chmod`, or a hard link, is a false alarm that needs `--accept-data-loss`.
+**Cause.** [The detection of copies](restored-ledger-disks-lose-records.md) needed a new file, or a change time that differs from the modification time. `cp -r` leaves neither. `cp -a` leaves the second, which
+a `chown` without effect leaves too, so it counts only if another disk is absent or empty.
 
-**Not tried.** The file could store the time of its last write, for a comparison with the modification time. That would reveal `cp -r`, but not `cp -a`, and a delayed write or a clock step would be a false alarm.
+**Fix.** A node only creates the empty files `voter` and `timestamp`, so their modification times equal their creation times. `cp -r` makes the first later. `cp -a` makes it earlier if the file has been recreated since the backup.
+So `voter` is recreated at each start, and `timestamp` every 250 ms. The disk is a copy if either has unequal times, unless a new file on that file system has them too.
+Both times are set at one instant, so no crash, power loss, clock step, `chown` or link separates them.
 
-**Test** `tests/known-bugs/1-ledger/ledger-disk-restored-in-place-loses-records.py`, an expected failure.
+| Option | Outcome |
+|---|---|
+| Store the time of each write in the commit file | Rejected on paper. It misses `cp -a`, and a delayed write is a false alarm. |
+| The node sets a modification time | Rejected on paper. `cp -a` reproduces it. |
+| Recreate only `voter`, periodically | Rejected on paper. Without a sync, a power loss could remove it, and the disk would count as empty. `timestamp` may be absent. |
+| Recreate `timestamp` before each acknowledgement | Rejected on paper. It puts the file system's journal on the commit path, and most backups of a running node would fail on the vanishing file. |
+
+**What remains.** Take a backup of a running node that stops within 250 ms, or longer if its disk stalls, and restore it in place with its times. The files then have the contents and attributes of a crash at the backup followed by `chown`, after which
+the ledger must resume. So this is [a volume rollback](volume-rollback-hides-lost-records.md) by that long, if all disks are present. File systems without creation times also show nothing.
+
+**Cost.** Four files are created each second, without a sync. `touch` on the data directory's files makes it a copy.
+
+**Tests.** `resume_refuses_a_disk_that_was_overwritten_without_its_times`, `node_waits_after_a_backup_of_its_running_process_is_restored_in_place`, `marker_is_original_after_its_creation_was_interrupted`, and
+[the original script](../../tests/known-bugs/fixed/ledger-disk-restored-in-place-loses-records.py), which fails without the fix. [Some helpers have changed](../test-changes/ledger-restorations.md).

@@ -1,6 +1,6 @@
 # Ledger disks that are restored from file copies lose records without an acceptance
 
-Status: fixed for copies into a new directory. Rank 1. [Volume rollbacks](volume-rollback-hides-lost-records.md), [some restorations in place](ledger-disk-restored-in-place-loses-records.md) and [backups of 0.4](ledger-backup-without-commit-file-loses-records.md) remain.
+Status: fixed for copies into a new directory. Rank 1. [Restorations in place](ledger-disk-restored-in-place-loses-records.md) and [backups of 0.4](ledger-backup-without-commit-file-loses-records.md) have their own fixes. [Volume rollbacks](volume-rollback-hides-lost-records.md) remain.
 
 **Found by** a review of the limits in [the design](../ledger-accepted-loss.md).
 

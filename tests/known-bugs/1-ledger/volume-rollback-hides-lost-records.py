@@ -30,7 +30,9 @@ def run_test(network):
     for node in (restored, absent):
         node.stop_process(signal.SIGKILL)
     if not IS_CONTROL:
-        # A volume keeps the inode of the one file whose metadata a node checks.
+        # A volume keeps the inodes of the files whose metadata a node checks.
+        (data / "raft/log/voter").replace(backup / "raft/log/voter")
+        (backup / "raft/log/timestamp").unlink(missing_ok=True)
         contents = (backup / COMMIT_FILE).read_bytes()
         (data / COMMIT_FILE).replace(backup / COMMIT_FILE).write_bytes(contents)
     shutil.rmtree(data)

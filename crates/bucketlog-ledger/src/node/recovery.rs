@@ -28,6 +28,8 @@ const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
 /// How often a node tries its unreadable files again while the others cannot replace them.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// A backup that precedes the node's stop by less than this can be restored over the files without a trace.
+const TIMESTAMP_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The result of asking every other node once.
 enum Answers {
@@ -179,6 +181,8 @@ pub async fn catch_up(node: &Node, replica: &Replica) -> io::Result<Infallible> 
         }
         sleep(POLL_INTERVAL).await;
     }
+    let directory = replica.log.directory.clone();
+    replica.monitor.run_blocking(move || Ok(directory.renew_timestamp()?)).await?;
     replica.log.mark_voter().await?;
     let commits = replica.log.commits.clone();
     replica.monitor.run_blocking(move || Ok(commits.reset_origin()?)).await?;
@@ -197,7 +201,18 @@ pub async fn catch_up(node: &Node, replica: &Replica) -> io::Result<Infallible> 
     *node.voter_position.lock() = Some(replica.log.synced_position.clone());
     replica.enable_voting();
     tracing::info!(bound = ?bound.last_id, "the ledger node is a voter");
-    match tokio::join!(announce_synced_entries(node, replica), discard_corrupt_files(node)).0 {}
+    match tokio::join!(announce_synced_entries(node, replica), discard_corrupt_files(node), renew_timestamps(replica)).0 {}
+}
+
+async fn renew_timestamps(replica: &Replica) -> Infallible {
+    loop {
+        sleep(TIMESTAMP_INTERVAL).await;
+        let directory = replica.log.directory.clone();
+        // A failure only detects less, so it does not restart the replica.
+        if let Ok(Err(error)) = replica.monitor.run_blocking(move || Ok(directory.renew_timestamp())).await {
+            tracing::debug!(%error, "cannot recreate raft/log/timestamp");
+        }
+    }
 }
 
 async fn discard_corrupt_files(node: &Node) {

@@ -68,7 +68,8 @@ pub struct NodeReport {
 pub enum FileOrigin {
     #[default]
     Original,
-    /// They were restored in place, or got their own permissions again, as some containers do at each start.
+    /// They got their own permissions again, as some containers do at each start, or were restored in place from a backup
+    /// of the node's last moment.
     Modified,
     /// They were restored, or moved from another file system.
     Copied,

@@ -1,6 +1,6 @@
 //! What a node knows to be committed, which committed entries the other nodes have synced, and whether the files are a copy.
 //!
-//! The file is synced only after a roster, and once a copy has caught up. Each version of it stays true, so an old or invalid one only detects less.
+//! The file is synced only after a roster, and when a copy is found or has caught up. Each version of it stays true, so an old or invalid one only detects less.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -22,6 +22,8 @@ pub struct CommitFile {
     /// The lock orders the writes. `commits` has its own, so that a hung disk blocks no reader.
     file: Mutex<File>,
     commits: Mutex<Commits>,
+    /// True if the file was absent or empty.
+    pub is_new: bool,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -73,7 +75,7 @@ impl CommitFile {
         let origin = stored.as_ref().map(|stored| stored.origin.max(stored.attributes.detect_origin(&metadata)));
         let (origin, attributes) = (origin.unwrap_or_default(), FileAttributes::from_metadata(&metadata));
         let commits = Commits { origin, attributes, ..stored.unwrap_or_default() };
-        Ok(Self { file: Mutex::new(file), commits: Mutex::new(commits) })
+        Ok(Self { file: Mutex::new(file), commits: Mutex::new(commits), is_new: metadata.len() == 0 })
     }
 
     pub fn get_commits(&self) -> Commits {
@@ -82,6 +84,11 @@ impl CommitFile {
 
     pub fn get_own_id(&self) -> LogId {
         self.commits.lock().own_id
+    }
+
+    /// Durably records that the files are a copy. Blocks.
+    pub fn mark_copied(&self) -> io::Result<()> {
+        self.update_commits(|commits| commits.origin = FileOrigin::Copied).and_then(|()| self.sync_commits())
     }
 
     /// Durably records that the node has caught up with these files. Blocks.

@@ -16,12 +16,13 @@ use tokio::task::spawn_blocking;
 
 use super::archive::Archive;
 use super::commit_file::CommitFile;
+use super::restoration::LogDirectory;
 use super::segments::{LogBounds, LogRecord, SegmentWriter};
 use super::step_timer::StepTimer;
 use super::{Monitor, OpenError};
 use crate::raft::roster::LoggedRoster;
 use crate::raft::types::{Entry, LogId, NodeIndex, Payload, RaftTypes, Vote};
-use crate::state::{Command, StoreError};
+use crate::state::{Command, RulesVersion, StoreError};
 
 /// The memory that an entry takes beyond its encoded length.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
@@ -36,6 +37,7 @@ pub type SyncedPosition = Arc<Mutex<(u64, u64)>>;
 /// A handle to the log. The writer thread ends when the last clone is dropped.
 #[derive(Clone)]
 pub struct Log {
+    pub directory: LogDirectory,
     pub synced_position: SyncedPosition,
     pub sync_timer: StepTimer,
     pub archive: Arc<Archive>,
@@ -88,19 +90,46 @@ impl Log {
             return Err(StoreError::Corrupt(reason).into());
         }
         let has_been_voter = writer.has_marker()?;
-        let (commits, synced_id) = (CommitFile::open(directory)?.into(), Arc::new(Mutex::new(contents.get_last_id())));
+        let (commits, synced_id) = (CommitFile::open(directory)?, Arc::new(Mutex::new(contents.get_last_id())));
+        let directory = LogDirectory(directory.to_owned());
+        // Each release that writes the commit file has raised the segment's version before.
+        let is_upgrade_undone =
+            writer.previous_version < RulesVersion::V5 as u32 && commits.get_own_id() != LogId::default();
+        if is_upgrade_undone || directory.has_rewritten_file()? {
+            commits.mark_copied()?;
+        }
         let (requests, receiver) = mpsc::channel();
         let synced_position = Arc::new(Mutex::new(writer.get_synced_position()));
         let sync_timer = StepTimer::default();
         let (writer_position, writer_id, writer_timer) =
             (synced_position.clone(), synced_id.clone(), sync_timer.clone());
-        std::thread::Builder::new().name("ledger-log".to_owned()).spawn(move || {
+        let thread = std::thread::Builder::new().name("ledger-log".to_owned()).spawn(move || {
             if let Err(error) = run_writer(writer, &receiver, &writer_position, &writer_id, &writer_timer) {
                 monitor.report_failure(error.into());
             }
+        });
+        thread.map_err(|error| {
+            io::Error::other(format!("cannot start the log's thread; raise the task limit: {error}"))
         })?;
-        let (archive, contents) = (Arc::new(Archive::new(directory)), Arc::new(Mutex::new(contents)));
-        Ok((Self { synced_position, sync_timer, archive, commits, synced_id, contents, requests }, has_been_voter))
+        let (archive, contents) = (Arc::new(Archive::new(&directory.0)), Arc::new(Mutex::new(contents)));
+        let commits = Arc::new(commits);
+        Ok((
+            Self { directory, synced_position, sync_timer, archive, commits, synced_id, contents, requests },
+            has_been_voter,
+        ))
+    }
+
+    /// Marks a log without a commit file as a copy if its files are newer than its commands and than `state_time_ms`.
+    pub fn detect_copy_from_before_upgrade(&self, state_time_ms: u64) -> io::Result<()> {
+        let get_timestamp = |(entry, _): &(Entry, u64)| match &entry.payload {
+            Payload::Command(stamped) => Some(stamped.timestamp_ms),
+            _ => None,
+        };
+        let time_ms = self.contents.lock().entries.iter().filter_map(get_timestamp).fold(state_time_ms, u64::max);
+        if self.commits.is_new && time_ms > 0 && self.directory.is_created_after(time_ms)? {
+            self.commits.mark_copied()?;
+        }
+        Ok(())
     }
 
     /// Returns the bounds and the last entry's ID, which need not be durable yet.

@@ -3,7 +3,7 @@
 //! | Path | Contents |
 //! |---|---|
 //! | `lock` | Locked while a process uses the directory |
-//! | `raft/log/` | The Raft log and vote ([`segments`]), and the [`commit_file`] |
+//! | `raft/log/` | The Raft log and vote ([`segments`]), the [`commit_file`], and what reveals a [`restoration`] |
 //! | `raft/state/` | The state machine's tables ([`tree`]) |
 //! | `corrupt/` | A former `raft/` that failed a check, kept until the node has caught up |
 //! | `corrupt-*/` | A `corrupt/` that may hold records which the ledger has lost. Only an operator deletes it. |
@@ -15,6 +15,7 @@ pub mod commit_file;
 mod conformance;
 pub mod files;
 pub mod log;
+mod restoration;
 mod segments;
 pub mod step_timer;
 #[cfg(test)]
@@ -122,10 +123,12 @@ impl Storage {
         let store = trees.open_current_tree()?;
         let (applied_id, roster) = (store.get_applied_id()?, store.get_roster()?);
         log.reconcile_with_state(applied_id)?;
-        log.reconcile_commits(applied_id)?;
         store.delete_other_trees()?;
         let is_replacing_corrupt_data = directory.join(CORRUPT_NAME).try_exists()?;
         let ledger = Ledger::open_replicated(BatchingStore::new(store))?;
+        // This precedes the first write to the commit file, so that an interrupted start repeats it.
+        log.detect_copy_from_before_upgrade(ledger.view().summary.clock.time_ms)?;
+        log.reconcile_commits(applied_id)?;
         Ok(Self {
             log,
             trees,

@@ -14,7 +14,7 @@ use bucketlog_fs::{replace_locked_file, sync_directory};
 use bucketlog_proof::NetworkId;
 
 use super::OpenError;
-use super::files::{append_frame, list_numbered_files, read_frame};
+use super::files::{allow_missing, append_frame, list_numbered_files, read_frame};
 use crate::raft::types::{Entry, LogId, Vote};
 use crate::state::{RulesVersion, StoreError};
 
@@ -28,7 +28,7 @@ const SEGMENT_BYTES: u64 = 32 << 20;
 /// Zeros written ahead of the records, so that most syncs need not update the file's length.
 static PADDING: [u8; 256 << 10] = [0; _];
 /// An empty file that exists once the node has caught up with this log.
-const MARKER_NAME: &str = "voter";
+pub(super) const MARKER_NAME: &str = "voter";
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum LogRecord {
@@ -82,6 +82,8 @@ pub struct SegmentWriter {
     file: File,
     file_length: u64,
     header: Header,
+    /// The version that the last segment had before it was opened.
+    pub previous_version: u32,
     bounds: LogBounds,
     /// Records that have not been written yet.
     buffer: Vec<u8>,
@@ -124,12 +126,13 @@ impl SegmentWriter {
             return Err(StoreError::Corrupt(format!("the log segment after {} is missing", path.display())).into());
         }
         let file = File::options().write(true).open(&path)?;
-        header.version = FORMAT_VERSION;
+        let previous_version = std::mem::replace(&mut header.version, FORMAT_VERSION);
         // After a failed sync the page cache can hold bytes that the disk lacks, so they are written again.
         let file_length = header.synced_length + unsynced_bytes.len() as u64;
         file.set_len(file_length)?;
         let (directory, bounds) = (directory.to_owned(), bounds.unwrap_or_default());
-        let mut writer = Self { directory, segments, file, file_length, header, bounds, buffer: unsynced_bytes };
+        let mut writer =
+            Self { directory, segments, file, file_length, header, previous_version, bounds, buffer: unsynced_bytes };
         writer.write_header()?;
         writer.sync_records()?;
         sync_directory(&writer.directory)?;
@@ -146,7 +149,10 @@ impl SegmentWriter {
     }
 
     pub fn create_marker(&self) -> io::Result<()> {
-        replace_locked_file(&self.directory.join(MARKER_NAME), |_| Ok(())).map(drop)
+        let path = self.directory.join(MARKER_NAME);
+        // Truncating the temporary file of an interrupted call would make the marker look restored.
+        allow_missing(fs::remove_file(path.with_extension("temporary")))?;
+        replace_locked_file(&path, |_| Ok(())).map(drop)
     }
 
     pub fn add_record(&mut self, record: &LogRecord) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use openraft::storage::{IOFlushed, RaftLogReader, RaftLogStorage};
 
 use super::*;
+use crate::raft::rejoin::FileOrigin;
 use crate::raft::types::{Entry, Payload, StampedCommand, Vote};
 use crate::state::{Command, InvalidOwner};
 use bucketlog_proof::PublicKey;
@@ -256,6 +257,47 @@ async fn an_opened_log_has_a_version_that_releases_with_earlier_rules_refuse() {
     edit_header(&path, |(version, ..)| *version = 2);
     open_storage(directory.path(), async |_: Storage| ()).await.unwrap();
     edit_header(&path, |(version, ..)| assert!(*version >= crate::state::RulesVersion::LATEST as u32));
+}
+
+async fn get_origin(directory: &Path) -> FileOrigin {
+    open_storage(directory, async |storage: Storage| storage.log.commits.get_commits().origin).await.unwrap()
+}
+
+/// The entries' timestamp of 1 ms precedes the creation of every file, as in a copy.
+#[tokio::test]
+async fn log_that_is_newer_than_its_entries_is_a_copy_only_without_a_commit_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let fill_log = async |mut storage: Storage| append_entries(&mut storage.log, 1..=3, 1).await;
+    open_storage(directory.path(), fill_log).await.unwrap();
+    assert_eq!(get_origin(directory.path()).await, FileOrigin::Original);
+    fs::remove_file(directory.path().join("raft/log/committed")).unwrap();
+    for _ in 0..2 {
+        assert_eq!(get_origin(directory.path()).await, FileOrigin::Copied);
+    }
+}
+
+#[tokio::test]
+async fn log_of_an_earlier_release_beside_a_commit_file_is_a_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let commit_entry =
+        async |storage: Storage| storage.log.commits.update_commits(|commits| commits.own_id = build_id(1));
+    open_storage(directory.path(), commit_entry).await.unwrap().unwrap();
+    edit_header(&directory.path().join("raft/log/0"), |(version, ..)| *version = 4);
+    assert_eq!(get_origin(directory.path()).await, FileOrigin::Copied);
+}
+
+#[tokio::test]
+async fn marker_is_original_after_its_creation_was_interrupted() {
+    let directory = tempfile::tempdir().unwrap();
+    let temporary_path = directory.path().join("raft/log/voter.temporary");
+    let mark_voter = async |storage: Storage| {
+        let creation_time = File::create(&temporary_path).unwrap().metadata().unwrap().modified().unwrap();
+        // File times advance in steps.
+        while tempfile::tempfile().unwrap().metadata().unwrap().modified().unwrap() <= creation_time {}
+        storage.log.mark_voter().await.unwrap();
+    };
+    open_storage(directory.path(), mark_voter).await.unwrap();
+    assert_eq!(get_origin(directory.path()).await, FileOrigin::Original);
 }
 
 /// The fields of a segment's header. The fourth is `is_sealed`.

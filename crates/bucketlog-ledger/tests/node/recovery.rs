@@ -168,11 +168,13 @@ fn replace_directory(data: &Path, backup: &Path) {
     fs::remove_dir_all(data).and_then(|()| fs::rename(backup, data)).unwrap();
 }
 
-/// Keeps the inode of the one file whose metadata a node checks, so that nothing shows the restoration.
+/// Keeps the inodes of the files whose metadata a node checks, so that nothing shows the restoration.
 fn roll_back_volume(data: &Path, backup: &Path) {
     let [original, copy] = [data, backup].map(|directory| directory.join("raft/log/committed"));
     let bytes = fs::read(&copy).unwrap();
     fs::rename(original, &copy).and_then(|()| fs::write(copy, bytes)).unwrap();
+    fs::rename(data.join("raft/log/voter"), backup.join("raft/log/voter")).unwrap();
+    fs::remove_file(backup.join("raft/log/timestamp")).ok();
     replace_directory(data, backup);
 }
 
@@ -191,6 +193,52 @@ async fn resume_refuses_a_disk_restored_in_place_that_no_other_node_knows_to_be_
         copy_directory(backup, data);
     };
     check_refused_resumption(restore_in_place).await;
+}
+
+#[tokio::test]
+async fn resume_refuses_a_disk_that_was_overwritten_without_its_times() {
+    let overwrite_files = |data: &Path, backup: &Path| {
+        assert!(Command::new("cp").arg("-r").arg(backup.join(".")).arg(data).status().unwrap().success());
+    };
+    check_refused_resumption(overwrite_files).await;
+}
+
+#[tokio::test]
+async fn node_waits_after_a_backup_of_its_running_process_is_restored_in_place() {
+    let mut cluster = Cluster::new(1, 0);
+    (cluster.configs[0].snapshot_interval_bytes, cluster.configs[0].snapshot_interval) = (64 << 20, TIMEOUT * 100);
+    cluster.start_network().await;
+    let (log, backup) = (cluster.configs[0].data_directory.join("raft/log"), cluster.get_node_directory(0).join("log"));
+    // The copy can miss `timestamp`, which the node keeps recreating.
+    let copy_log = async || {
+        let is_copied = Command::new("cp").arg("-a").arg(log.join(".")).arg(&backup).status().unwrap().success();
+        fs::metadata(backup.join("timestamp")).and_then(|metadata| metadata.modified()).ok().filter(|_| is_copied)
+    };
+    let backup_time = wait_until("the log is copied", copy_log).await;
+    let is_renewed =
+        async || fs::metadata(log.join("timestamp")).ok()?.created().ok().filter(|time| *time > backup_time);
+    wait_until("the node has recreated the file", is_renewed).await;
+    cluster.kill_nodes(&[0]);
+    copy_directory(&backup, &log);
+    cluster.start_nodes(&[0]);
+    assert_eq!(cluster.resume_ledger(false).await, Err(ResumeError::DataLoss));
+}
+
+#[tokio::test]
+async fn crashed_nodes_without_a_commit_file_or_with_renewed_permissions_resume_by_themselves() {
+    let mut cluster = Cluster::start(3).await;
+    for has_commit_file in [true, false] {
+        cluster.kill_nodes(&[0, 1, 2]);
+        for config in &cluster.configs {
+            for path in list_files(&config.data_directory) {
+                fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
+            }
+            if !has_commit_file {
+                fs::remove_file(config.data_directory.join("raft/log/committed")).unwrap();
+            }
+        }
+        cluster.start_stopped_nodes().await;
+    }
 }
 
 async fn check_refused_resumption(restore_disk: impl FnOnce(&Path, &Path)) {

@@ -51,7 +51,11 @@ fn nodes_hold_no_plaintext_or_client_secret() {
     .map(<[u8]>::to_vec);
     let mut has_found_bucket = false;
     for path in list_files(cluster.cluster.directory()) {
-        let bytes = fs::read(&path).unwrap();
+        let bytes = match fs::read(&path) {
+            // A ledger node keeps recreating this empty file.
+            Err(_) if path.ends_with("raft/log/timestamp") => continue,
+            result => result.unwrap(),
+        };
         let contains = |needle: &[u8]| memchr::memmem::find(&bytes, needle).is_some();
         for secret in &secrets {
             assert!(!contains(secret) && !contains(hex::encode(secret).as_bytes()), "{}", path.display());

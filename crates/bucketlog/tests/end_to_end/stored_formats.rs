@@ -29,6 +29,24 @@ pub fn create_user() -> User {
     user
 }
 
+/// Gives each empty file in a ledger node's `log_directory` equal creation and modification times, as the node does.
+pub fn recreate_empty_files(log_directory: &Path) {
+    for path in ["voter", "timestamp"].map(|name| log_directory.join(name)) {
+        if path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
+            fs::remove_file(&path).and_then(|()| File::create_new(path)).unwrap();
+        }
+    }
+}
+
+/// Makes the extracted log of an earlier release count as the original, so that it is upgraded without an accepted loss.
+fn hide_extraction(log_directory: &Path) {
+    if log_directory.exists() && !log_directory.join("committed").exists() {
+        recreate_empty_files(log_directory);
+        // A node ignores these invalid contents, but compares its segments' creation times only if there are none.
+        fs::write(log_directory.join("committed"), [0]).unwrap();
+    }
+}
+
 /// The cluster in a user's home directory.
 pub struct RunningCluster {
     cluster: Cluster,
@@ -42,6 +60,7 @@ impl RunningCluster {
             File::create(format!("/tmp/bucketlog-fixture-{}.lock", rustix::process::geteuid().as_raw())).unwrap();
         lock.lock().unwrap();
         let mut cluster = Cluster::open(&user.get_path("cluster")).unwrap();
+        cluster.get_nodes(Role::Ledger).for_each(|node| hide_extraction(&node.data_directory().join("raft/log")));
         cluster.set_launcher(Launcher { executable: Some(EXECUTABLE.into()), dies_with_parent: true, customize: None });
         let running = Self { cluster, _lock: lock };
         block_on(running.cluster.start_all()).unwrap();

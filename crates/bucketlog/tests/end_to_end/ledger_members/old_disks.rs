@@ -1,6 +1,7 @@
 //! Disks that predate changes of the ledger's nodes.
 
 use super::*;
+use crate::stored_formats::recreate_empty_files;
 
 /// A ledger without providers, whose records are transfers.
 pub(super) struct Ledger {
@@ -88,7 +89,7 @@ impl Ledger {
         }
     }
 
-    /// Acts like a volume rollback: it keeps the inode of the one file whose metadata a node checks.
+    /// Acts like a volume rollback: it keeps the inode of the commit file, and leaves no trace on the empty files.
     fn restore_disk(&self, index: usize, backup: PathBuf) {
         let node = &self.operators.processes[index].node;
         let [path, copy] = [&node.data_directory(), &backup].map(|directory| directory.join("raft/log/committed"));
@@ -96,6 +97,7 @@ impl Ledger {
         fs::rename(&path, &original).unwrap();
         delete_disk(node);
         copy_directory(backup, node.data_directory());
+        recreate_empty_files(path.parent().unwrap());
         fs::rename(original, &path).and_then(|()| fs::write(path, fs::read(copy)?)).unwrap();
     }
 

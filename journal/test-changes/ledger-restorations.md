@@ -1,0 +1,9 @@
+# Changed tests of restored ledger disks
+
+A node now also recognizes [restorations in place](../bugs/ledger-disk-restored-in-place-loses-records.md) and [copies of earlier releases' data](../bugs/ledger-backup-without-commit-file-loses-records.md). No assertion has changed.
+
+| Helper | Change | Reason |
+|---|---|---|
+| `roll_back_volume`, `restore_disk` in `old_disks.rs`, and `volume-rollback-hides-lost-records.py` | They also leave `voter` and `timestamp` without a trace of the copy. | They imitate a volume rollback, which leaves none. A recognized copy would hide the rules that their tests check. |
+| `RunningCluster::start` | It recreates a fixture's empty `voter`, and adds an invalid `committed`. | An extracted fixture is a copy, but these tests are of an upgrade in place. The archives are unchanged. |
+| The search for plaintext in `end_to_end/access.rs` | It skips `raft/log/timestamp` if that is absent. | A running node keeps recreating that empty file. |
