@@ -34,6 +34,6 @@ halted buckets. If X and A did confirm a write of W, it is lost, which takes two
 **Cost.** Up to 2,048 hashes for each held proposal and each retry of such a round, until the search ends. The nearest times come first, so a distant variant of four entries takes up to 17 minutes.
 
 **Test.** `decided_proposal_that_no_peer_supplies_is_rebuilt_from_the_entries_of_a_competing_one` fails without the fix, and `search_finds_the_variants_within_its_limits_and_no_others` checks the limits.
-With the fix, the script of the report halted no bucket in 3 runs, and the load generator none in 2. `bucket_saves_again_after_an_equivocation_with_different_entries_and_a_disk_loss` is an expected failure for the case that remains.
+With the fix, [the script of the report](../../tests/known-bugs/fixed/known-equivocator-and-disk-loss-halt.py) halted no bucket in 3 runs, and the load generator none in 2. `bucket_saves_again_after_an_equivocation_with_different_entries_and_a_disk_loss` is an expected failure for the case that remains.
 `decided_proposal_that_only_the_adversary_holds_halts_the_bucket_until_it_is_supplied` shows that it does not fork, and
 `bucket_whose_decided_proposal_no_peer_supplies_is_stuck` checks `/health`.

@@ -17,4 +17,4 @@ On two such consents the ledger reopens its resumption with that number. It stil
 
 **Cost.** One link message, and one lookup for each retry of an activation that is over 4 s late. The bucket still waits while a destination is down or has lost its disk, now also after a lost repair.
 
-**Test.** `sealed_bucket_resumes_in_an_unused_epoch_after_the_ledger_has_lost_its_migration` and the two tests after it, which fail without the fix. The script of the report passes.
+**Test.** `sealed_bucket_resumes_in_an_unused_epoch_after_the_ledger_has_lost_its_migration` and the two tests after it, which fail without the fix. [The script of the report](../../tests/known-bugs/fixed/lost-sealed-migration-stalls-bucket.py) covers real processes. It now repeats `ledger resume` until the nodes have started.

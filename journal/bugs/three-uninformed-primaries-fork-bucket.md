@@ -12,4 +12,4 @@ Status: fixed. Rank 1. Found by an independent model-run test of [the previous f
 
 **Cost.** A lost change of the plan needs two old primaries that saw it opened, as any other lost migration does.
 
-**Test.** `bucket_does_not_resume_if_no_primary_knows_the_lost_target` failed without the fix. `sealed_bucket_resumes_although_a_continuing_primary_has_missed_the_lost_migration` covers the report.
+**Test.** `bucket_does_not_resume_if_no_primary_knows_the_lost_target` failed without the fix, and the script of the report passed twice with it. `sealed_bucket_resumes_although_a_continuing_primary_has_missed_the_lost_migration` covers the report.
