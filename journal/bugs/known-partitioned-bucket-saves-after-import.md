@@ -29,10 +29,20 @@ The first version took raw entries for file entries, because both have the same 
 so each device lists the folder's buckets that it has opened. It records the log size that it has handled, so a copy that was removed does not return. What it cannot copy is named once, by the error `LateWrites`.
 The first version overlooked that such an import keeps no grant. A guest's profile now stays, and names its files, until the owner has repeated the grant. A member copies once the folder is shared again.
 
-**Cost.** A switch takes one more request, and 2 to 10 s more if the old bucket is lost. Opening a shared folder reads one more item of the cache.
+**Writes that the cached catalog does not show, or shows in part.** The same test found these.
 
-**Not fixed.** A guest or member must store a late file of over 64 KiB again, after that error has named it. A guest's raw `append`, and a late `rm` of a guest, a member or a session that deletes history, are neither copied nor named.
+| Late write | What happened | Fix |
+|---|---|---|
+| A guest's raw `append` | It has no version, so it was neither copied nor named. | The guest records its last 256 sequence numbers and times. Its profile stays, and names the late ones, until `switch` or `join`. |
+| An `rm` that deletes history | Its collection drops the name, with the same result. | The device records the hashes of its last 256 deleted paths, encrypted, and names those that the new bucket has. It does not repeat the deletion, which could destroy another device's later work. |
+| A `put` of several small files | They are in a pack, which was not cached, so they were only named. | A guest or member caches the first 8 packs of an upload that have a chunk of up to 64 KiB. |
+| A rename, and a large edit of the destination | Only the removal was copied, so the file had no path. | No removal is copied unless all paths are. The removals are named then. |
+
+**Cost.** A switch takes one more request, and 2 to 10 s more if the old bucket is lost. Opening a shared folder reads one more item of the cache.
+A guest's `append` and any permanent deletion write one unsynced value of up to 14 kB, `own-blobs-` or `own-deletions-`, which earlier releases ignore. An upload of a guest or member writes up to 8 MiB to the cache.
+
+**Not fixed.** A guest or member must store a late file of over 64 KiB again, after it was named. The options above that let it read the old bucket are unsafe, and a cache of every upload would need as much space as the uploads.
 A device that never returns leaves its writes in the old bucket, where the owner can read them. Without a lease, no design avoids that.
 
-**Tests.** `device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import`, and `guests_members_and_sessions_keep_the_writes_that_a_partitioned_bucket_saved_after_its_import`.
-`late_append_of_a_guest_is_reported` is an expected failure.
+**Tests.** `device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import`, `guests_members_and_sessions_keep_the_writes_that_a_partitioned_bucket_saved_after_its_import`,
+`late_append_of_a_guest_is_reported` and `guest_copies_small_late_files_and_names_its_other_late_changes`. `large_late_file_of_a_guest_is_copied` is an expected failure.

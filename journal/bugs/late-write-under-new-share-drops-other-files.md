@@ -8,4 +8,4 @@ Status: fixed. Rank 1. Found by an independent model-run test of [the copy of la
 
 **Cost.** None.
 
-**Test.** `late_write_below_a_later_share_keeps_no_other_file_from_being_copied`. Only the finder's script was seen failing. The test passes without load, and is [ignored for another bug](session-does-not-follow-import-after-partition.md).
+**Test.** `late_write_below_a_later_share_keeps_no_other_file_from_being_copied`. Only the finder's script was seen failing.

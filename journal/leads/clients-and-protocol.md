@@ -79,4 +79,3 @@ These came up later, and are not settled.
 | The client drops a `Queued` reply to a cancelled attempt, and may then miss a forwarded copy. | Reproduced against mock providers, and [fixed](../bugs/cancelled-request-hides-forwarded-entry.md). |
 | After `cluster up` has accepted the loss of a moved cluster, `init` exits 4 for 15 s. | [Fixed](../bugs/cluster-up-returns-before-resumption.md). |
 | After WebDAV has replaced a directory, `put` warns and skips the displaced files. | Seen once. Earlier code stored them again. |
-| An owner's session failed its reads with "moving to bucket 1" for over 18 s after a partitioned import. | Seen once. |

@@ -56,6 +56,7 @@ impl Account {
         let options = self.build_options();
         let vault = Vault::open(bucket.clone(), &self.keys, &access, options).await?;
         let namespace = Namespace::new(vault.clone(), self.client.clone(), self.keys.clone());
+        namespace.keep_late_writes();
         Ok(OpenBucket { vault, namespace, bucket_index, bucket })
     }
 

@@ -79,9 +79,10 @@ impl Session {
 
     /// Drops the queued edits of `path`, such as one of [`Status::failed_edits`]. For `/`, it drops the damaged ones.
     pub async fn discard_edits(&self, path: &str) -> Result<()> {
-        self.get_namespace().discard_queued_edits(&path.parse()?).await?;
+        let path = path.parse()?;
+        self.get_namespace().discard_queued_edits(&path).await?;
         self.synchronizer.report_queue_change();
-        Ok(())
+        self.synchronizer.discard_late_writes(|write| write.path == path).await
     }
 
     /// Confirms the encryption key in advance, so that the next save takes one round trip. Call it on each keystroke.
@@ -121,9 +122,11 @@ impl Session {
 
     /// Deletes `path` and everything below it with all their versions. It cannot be undone.
     pub async fn delete_tree(&self, path: &str) -> Result<()> {
-        let result = self.get_namespace().delete_tree(&path.parse()?).await;
+        let path = path.parse()?;
+        let result = self.get_namespace().delete_tree(&path).await;
         self.synchronizer.report_queue_change();
-        Ok(result.map(drop)?)
+        result?;
+        self.synchronizer.discard_late_writes(|write| write.path.is_within(&path)).await
     }
 
     /// Lists the saved versions of `path` and of everything that was ever below it, also under earlier names, oldest first.

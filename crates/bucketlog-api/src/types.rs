@@ -16,6 +16,9 @@ pub struct Status {
     #[cfg_attr(target_family = "wasm", tsify(type = "ErrorInfo | undefined"))]
     pub error: Option<Error>,
     /// The queued edits whose last attempt failed. The session retries them until they are discarded.
+    ///
+    /// It also has the saved changes that an import has left in the replaced bucket, and that cannot be copied. Each stays,
+    /// also in later sessions, until this device repeats or discards it.
     pub failed_edits: Vec<FailedEdit>,
     /// The evidence files of the broken promises that this session has detected and disputed.
     pub evidence: Vec<String>,

@@ -22,7 +22,7 @@ use super::window::run_transfers;
 use super::{Conflict, Content, ContentId, EditId, Item, Node, Timestamp, Vault, VaultPath, Version};
 
 /// The largest file that is stored in its record. Every device downloads such a file with the metadata.
-const MAX_INLINE_BYTES: usize = 64 << 10;
+pub(super) const MAX_INLINE_BYTES: usize = 64 << 10;
 pub(super) const NEW_FILE_MODE: u32 = 0o644;
 
 /// A version as the base of a write. Its number alone may name other contents after an import.

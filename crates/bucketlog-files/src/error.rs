@@ -62,13 +62,14 @@ pub enum FileError {
         "an import has replaced this bucket with its owner's bucket {bucket_index}; run `bucketlog switch` to use that one"
     )]
     BucketReplaced { bucket_index: u32 },
-    /// This device has saved `paths` in a bucket that an import had already replaced, and cannot copy them. It is reported once.
+    /// This device has stored `paths` and removed `removed_paths` in a bucket that an import had already replaced, and
+    /// cannot copy that. It is reported once.
     #[error(
-        "the new bucket lacks {}, which this device saved in the old one after an import; store that again, or ask the \
+        "the new bucket lacks {}, which this device saved in the old one after an import; repeat that, or ask the \
          owner to read the old bucket ({cause})",
-        Self::format_paths(paths)
+        Self::format_paths(paths, removed_paths)
     )]
-    LateWrites { paths: Vec<VaultPath>, cause: String },
+    LateWrites { paths: Vec<VaultPath>, removed_paths: Vec<VaultPath>, cause: String },
     /// The path is in a shared folder, whose files a [`crate::Namespace`] reaches and a [`crate::Vault`] does not.
     #[error("{path} has become a shared folder; repeat the operation")]
     Attached { path: VaultPath },
@@ -118,8 +119,8 @@ impl Clone for FileError {
             Self::DeviceRevoked => Self::DeviceRevoked,
             Self::DeletionNotGranted => Self::DeletionNotGranted,
             Self::BucketReplaced { bucket_index } => Self::BucketReplaced { bucket_index },
-            Self::LateWrites { ref paths, ref cause } => {
-                Self::LateWrites { paths: paths.clone(), cause: cause.clone() }
+            Self::LateWrites { ref paths, ref removed_paths, ref cause } => {
+                Self::LateWrites { paths: paths.clone(), removed_paths: removed_paths.clone(), cause: cause.clone() }
             }
             Self::Attached { ref path } => Self::Attached { path: path.clone() },
             Self::ShareReplaced { ref path } => Self::ShareReplaced { path: path.clone() },

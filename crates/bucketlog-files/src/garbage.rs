@@ -238,10 +238,13 @@ impl Vault {
         if !is_found && detached.is_empty() {
             return Err(FileError::NotFound { path: path.clone() });
         }
-        let (_, outcome) = match discards_versions {
+        let (sequence, outcome) = match discards_versions {
             true => self.append_freeing_record(operations).await?,
             false => self.append_record(operations).await?,
         };
+        if discards_versions {
+            self.record_own_deletion(sequence, path).await;
+        }
         if let Some(hooks) = self.0.removal_hooks.get() {
             hooks.finish_removal(self, path).await;
         }

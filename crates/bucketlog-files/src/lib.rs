@@ -63,6 +63,7 @@ pub use log::{EntryLog, LogHead};
 pub use namespace::{Member, Mount, Namespace, OwnShare, Partial, ShareRevocation, ShareStatus, derive_bucket_access};
 pub use options::VaultOptions;
 pub use path::VaultPath;
+pub use queue::LateWrite;
 pub use record::{Content, EditId, Node, Timestamp};
 pub use replica::{Author, StoredEntry};
 pub use streams::FileStream;

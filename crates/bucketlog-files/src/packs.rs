@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::{Digest, Policy};
@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::catalog::ChunkLocation;
+use super::contents::MAX_INLINE_BYTES;
 use super::envelope::{PACK_BYTES, compress_bytes, compress_stream_chunk, decompress_bytes};
 use super::error::{FileError, Result};
 use super::log::read_entry;
@@ -30,6 +31,8 @@ const MAX_UNINDEXED_PACKS: usize = 64;
 const INDEX_INTERVAL: Duration = Duration::from_secs(2);
 /// The free space comes from the ledger, and an upload does not wait for a ledger outage.
 const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The most packs with small files that one upload of a guest keeps in the cache, for [`Vault::copy_late_changes`].
+const MAX_CACHED_PACKS: usize = 8;
 /// The most chunks in a pack, which bounds the size of its index.
 pub(super) const MAX_PACK_CHUNKS: usize = 4096;
 
@@ -120,7 +123,7 @@ impl Vault {
     ) -> Result<T> {
         let load = async {
             let mut entry = None;
-            if uses_cache {
+            if uses_cache || self.0.prefers_cached_packs.load(Ordering::Relaxed) {
                 entry = self.0.load_cached_pack(sequence).await;
             }
             let (entry, is_new) = match entry {
@@ -198,9 +201,16 @@ impl Vault {
     {
         let (policy_sender, policy) = watch::channel(self.0.state.read().policy().clone());
         let mut watch_policy = Box::pin(self.watch_policy(policy_sender));
+        let small_pack_count = Arc::new(AtomicUsize::new(0));
         // A connection that runs out of packs sends the next one as a burst, which overflows the link's queue.
-        let spawn_job =
-            |job| join_task(bucketlog_runtime::spawn(self.clone().save_pack(job, policy.clone(), is_stream)));
+        let spawn_job = |job| {
+            join_task(bucketlog_runtime::spawn(self.clone().save_pack(
+                job,
+                policy.clone(),
+                is_stream,
+                small_pack_count.clone(),
+            )))
+        };
         let mut results = pin!(jobs.map(spawn_job).buffered(MAX_WINDOW).peekable());
         let mut upload = Upload { outputs: Vec::new(), operations: Vec::new(), byte_count: 0, refusal: None };
         let mut index_time = Instant::now();
@@ -275,6 +285,7 @@ impl Vault {
         job: impl Future<Output = Result<(T, PackBuilder, usize)>>,
         policy: watch::Receiver<Policy>,
         is_stream: bool,
+        small_pack_count: Arc<AtomicUsize>,
     ) -> Result<(T, Option<Result<(Operation, u64)>>)> {
         let (output, PackBuilder { bytes, chunks }, covered_bytes) = job.await?;
         let mut saved = None;
@@ -282,9 +293,12 @@ impl Vault {
             let compress_pack = if is_stream { compress_stream_chunk } else { compress_bytes };
             let body = self.run_blocking(move |_| compress_pack(&bytes)).await;
             let byte_count = body.len() as u64;
+            let is_cached = self.0.is_guest
+                && chunks.iter().any(|(_, length)| *length as usize <= MAX_INLINE_BYTES)
+                && small_pack_count.fetch_add(1, Ordering::Relaxed) < MAX_CACHED_PACKS;
             let append = async {
                 self.store_reserve().await?;
-                self.append_pack(&body, policy).await
+                self.append_pack(&body, policy, is_cached).await
             };
             saved = Some(append.await.map(|sequence| (Operation::IndexPack { sequence, chunks }, byte_count)));
         }

@@ -27,8 +27,7 @@ impl Vault {
     /// Replays the log up to a fresh checkpoint, and returns the log size that the cached state has reached.
     pub async fn refresh(&self) -> Result<u64> {
         let mut confirmation = KeyConfirmation::start();
-        let head = self.0.log.fetch_head().await?;
-        self.check_successor(head.successor_index)?;
+        let head = self.fetch_current_head().await?;
         self.0.record_head(&head);
         let mut log_size = self.replay_log(head.size).await?;
         // Only the history shows whether that snapshot lacks the files of a compaction that an import has damaged.

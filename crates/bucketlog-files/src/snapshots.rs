@@ -82,7 +82,7 @@ impl Vault {
         if snapshot.key_entries.len() + 1 >= MAX_KEY_ENTRIES {
             self.confirm_key().await?;
             let blob = self.0.encrypt_with(|state, link| state.keyring.encrypt_full_share(link))?;
-            let sequence = self.detect_replacement(self.0.log.append_blob(blob).await).await?;
+            let sequence = self.detect_replacement(self.0.log.append_blob(blob)).await?;
             self.replay_log(sequence + 1).await?;
         }
         Ok(())

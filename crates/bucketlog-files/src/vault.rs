@@ -86,7 +86,11 @@ pub struct Shared {
     /// True once this handle has removed what earlier releases cached and the index has replaced.
     pub(crate) is_cache_migrated: AtomicBool,
     /// It outlasts a call of [`Vault::wait_for_change`], so that restarts do not delay the check.
-    successor_check_time: Mutex<Instant>,
+    pub(crate) successor_check_time: Mutex<Instant>,
+    /// The earliest time at which a slow append asks for a fresh head.
+    pub(crate) append_check_time: Mutex<Instant>,
+    /// Changes whenever an operation of this handle has found that the bucket has a successor.
+    pub(crate) replacement_notices: tokio::sync::watch::Sender<()>,
     /// True while `state` is from `version_2_cache`. It serves offline reads, and the next replay starts anew.
     pub(crate) is_unverified: AtomicBool,
     /// The record of the latest snapshot whose entries are known to be cached.
@@ -96,6 +100,10 @@ pub struct Shared {
     pub(crate) share_changes: Mutex<Arc<BTreeMap<BucketId, ShareChanges>>>,
     /// See [`Vault::allow_lost_entries`].
     pub(crate) allows_lost_entries: AtomicBool,
+    /// True if the bucket is replaced, so that any pack is read from the cache if that has it.
+    pub(crate) prefers_cached_packs: AtomicBool,
+    /// True if the key is not the owner's, and so cannot read the bucket once an import has replaced it.
+    pub(crate) is_guest: bool,
     pub(crate) imported_packs: tokio::sync::Mutex<Option<ImportedPacks>>,
     pub(crate) depth: Mutex<ReplayDepth>,
     pub(crate) key_confirmation: Mutex<Option<KeyConfirmation>>,
@@ -175,9 +183,13 @@ impl Vault {
             has_catalog: AtomicBool::new(false),
             is_cache_migrated: AtomicBool::new(false),
             successor_check_time: Mutex::new(Instant::now() + SUCCESSOR_CHECK_INTERVAL),
+            append_check_time: Mutex::new(Instant::now()),
+            replacement_notices: Default::default(),
             is_unverified: AtomicBool::new(false),
             cached_snapshot: Mutex::default(),
             allows_lost_entries: AtomicBool::new(false),
+            prefers_cached_packs: AtomicBool::new(false),
+            is_guest: keys.owner_key() != access.owner,
             imported_packs: tokio::sync::Mutex::default(),
             depth: Mutex::new(ReplayDepth::Current),
             key_confirmation: Mutex::default(),
@@ -255,9 +267,13 @@ impl Vault {
     pub async fn wait_for_change(&self) -> Result<()> {
         let (log, log_size) = (&self.0.log, self.0.state.read().log_size);
         let wait_for_successor = async {
+            let mut notices = self.0.replacement_notices.subscribe();
             loop {
                 let check_time = *self.0.successor_check_time.lock();
-                sleep_until(check_time).await;
+                tokio::select! {
+                    () = sleep_until(check_time) => {}
+                    _ = notices.changed() => {}
+                }
                 let head = log.fetch_head().await;
                 *self.0.successor_check_time.lock() = Instant::now() + SUCCESSOR_CHECK_INTERVAL;
                 // Without a majority of the primaries, the successor is reported as an error.

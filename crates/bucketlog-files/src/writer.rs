@@ -5,11 +5,12 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
-use bucketlog_client::{Error, POLICY_LEASE, Refusal};
+use bucketlog_client::{Error, POLICY_LEASE, Refusal, Source, UnavailableCause};
 use bucketlog_proof::{Digest, EntryKind, Policy, encode};
-use bucketlog_runtime::time::{Instant, SystemTime};
+use bucketlog_runtime::time::{Instant, SystemTime, sleep};
 use bytes::Bytes;
 use futures::TryFutureExt;
+use futures::future::BoxFuture;
 use rangemap::RangeSet;
 use tokio::sync::watch;
 
@@ -20,6 +21,9 @@ use super::record::{Operation, Record};
 use super::replica::Replica;
 use super::vault::Shared;
 use super::{Author, LogHead, StoredEntry, Timestamp, Vault, pack_cipher};
+
+/// An append that has waited this long checks for a successor of the bucket, and repeats that at this interval.
+const APPEND_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The start of a request after which the replica had every policy entry that was saved before.
 #[derive(Clone, Copy)]
@@ -120,7 +124,7 @@ impl Vault {
         for _ in 0..2 {
             let request = async {
                 let confirmation = KeyConfirmation::start();
-                self.confirm_head(confirmation, self.0.log.fetch_head().await?).await
+                self.confirm_head(confirmation, self.fetch_current_head().await?).await
             };
             self.0.key_lock.run_request(|| !self.0.is_key_confirmed(POLICY_LEASE), request).await?;
         }
@@ -157,7 +161,44 @@ impl Vault {
             return Ok(());
         };
         *self.0.key_confirmation.lock() = None;
+        // The ledger's fence adds no entry to the log, so nothing else ends a wait for a change.
+        *self.0.successor_check_time.lock() = Instant::now();
+        self.0.replacement_notices.send_replace(());
         Err(FileError::BucketReplaced { bucket_index })
+    }
+
+    /// Returns a fresh head after [`Self::check_successor`].
+    pub(super) async fn fetch_current_head(&self) -> Result<LogHead> {
+        let result = self.0.log.fetch_head().await.map_err(FileError::from);
+        self.check_successor(match &result {
+            Ok(head) => head.successor_index,
+            Err(FileError::BucketReplaced { bucket_index }) => Some(*bucket_index),
+            Err(_) => None,
+        })?;
+        result
+    }
+
+    /// Returns once the bucket has a successor, but not within [`APPEND_CHECK_INTERVAL`]. Concurrent calls share requests.
+    async fn wait_for_replacement(&self) {
+        let mut notices = self.0.replacement_notices.subscribe();
+        sleep(APPEND_CHECK_INTERVAL).await;
+        let poll_head = async {
+            loop {
+                let is_due = {
+                    let (mut check_time, now) = (self.0.append_check_time.lock(), Instant::now());
+                    (*check_time <= now).then(|| *check_time = now + APPEND_CHECK_INTERVAL).is_some()
+                };
+                if is_due {
+                    self.fetch_current_head().await.ok();
+                }
+                sleep(APPEND_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = notices.changed() => {}
+            () = poll_head => {}
+        }
     }
 
     /// Appends and replays a record, and returns its sequence number and its outcome.
@@ -220,24 +261,34 @@ impl Vault {
     }
 
     /// A pack can wait for minutes behind others on a slow link. If `policy` changes meanwhile, the pack is withdrawn
-    /// and encrypted again.
-    pub(super) async fn append_pack(&self, body: &[u8], mut policy: watch::Receiver<Policy>) -> Result<u64> {
+    /// and encrypted again. With `is_cached`, the saved pack is added to the cache.
+    pub(super) async fn append_pack(
+        &self,
+        body: &[u8],
+        mut policy: watch::Receiver<Policy>,
+        is_cached: bool,
+    ) -> Result<u64> {
         let _guard = self.0.append_lock.read().await;
         loop {
             policy.mark_unchanged();
             let blob = self.encrypt_entry(BodyKind::Pack, body).await?;
-            tokio::select! {
+            let cached_blob = is_cached.then(|| blob.clone());
+            let sequence = tokio::select! {
                 biased;
-                result = self.append_blob(blob, false) => return result,
-                Ok(()) = policy.changed() => {}
+                result = self.append_blob(blob, false) => result?,
+                Ok(()) = policy.changed() => continue,
+            };
+            if let Some(blob) = cached_blob {
+                self.cache_entry(self.0.to_own_entry(sequence, blob)).await;
             }
+            return Ok(sequence);
         }
     }
 
     /// Keeps `policy` current. A failed request is left to the appends to report.
     pub(super) async fn watch_policy(&self, policy: watch::Sender<Policy>) -> Infallible {
         loop {
-            bucketlog_runtime::time::sleep(POLICY_LEASE).await;
+            sleep(POLICY_LEASE).await;
             self.confirm_policy().await.ok();
             let current = self.0.state.read().policy().clone();
             if current != *policy.borrow() {
@@ -280,14 +331,14 @@ impl Vault {
     ) -> Result<u64> {
         let confirmation = KeyConfirmation::start();
         let log = &self.0.log;
-        let result = match is_metadata {
+        let append = match is_metadata {
             _ if std::sync::Arc::strong_count(&self.0.deletion_token) > 1 => {
-                log.append_for_deletion(blob.clone(), is_metadata).await
+                log.append_for_deletion(blob.clone(), is_metadata)
             }
-            true => log.append_metadata(blob.clone(), report_receipt).await,
-            false => log.append_cancellable(blob.clone()).await,
+            true => log.append_metadata(blob.clone(), report_receipt),
+            false => log.append_cancellable(blob.clone()),
         };
-        let sequence = self.detect_replacement(result).await?;
+        let sequence = self.detect_replacement(append).await?;
         if is_metadata {
             let entry = self.0.to_own_entry(sequence, blob);
             self.0.own_entries.lock().metadata.insert(sequence, entry.clone());
@@ -302,11 +353,22 @@ impl Vault {
     }
 
     pub(super) async fn delete_entries(&self, ranges: Vec<Range<u64>>) -> Result<()> {
-        self.detect_replacement(self.0.log.delete_entries(ranges).await).await
+        self.detect_replacement(self.0.log.delete_entries(ranges)).await
     }
 
-    /// Returns the `result` of an append, or [`FileError::BucketReplaced`] if an import's fence has caused its refusal.
-    pub(super) async fn detect_replacement<T>(&self, result: Result<T, Error>) -> Result<T> {
+    /// Returns the result of `append`, or [`FileError::BucketReplaced`] if an import's fence has caused its refusal.
+    ///
+    /// Primaries neither confirm nor refuse an entry that they have accepted before the ledger's fence. Once the bucket has
+    /// a successor, such an append fails as it would at its timeout.
+    pub(super) async fn detect_replacement<T>(&self, append: BoxFuture<'_, Result<T, Error>>) -> Result<T> {
+        let result = tokio::select! {
+            biased;
+            result = append => result,
+            () = Box::pin(self.wait_for_replacement()) => {
+                let cause = Source::new("an import has replaced the bucket before the write was confirmed");
+                Err(UnavailableCause::Application(cause).into())
+            }
+        };
         if let Err(
             Error::Refused { refusal, .. }
             | Error::Unavailable(bucketlog_client::UnavailableCause::UnconfirmedRefusal { refusal, .. }),

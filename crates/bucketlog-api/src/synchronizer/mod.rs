@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_files::{ContentId, FileError, FlushedEdit, Prefetcher, Vault, VaultPath};
+use bucketlog_files::{ContentId, FileError, FlushedEdit, LateWrite, Prefetcher, Vault, VaultPath};
 use bucketlog_proof::BucketId;
 use bucketlog_proof::file::EvidenceFile;
 use bucketlog_protocol::backoff::Backoff;
@@ -43,6 +43,9 @@ pub(crate) struct Synchronizer {
     takeovers: watch::Sender<()>,
     /// The last flush of each shared folder, and of the vault.
     attempts: Mutex<BTreeMap<Option<BucketId>, Attempt>>,
+    /// The stored late writes, as failed edits. `late_write_lock` orders the updates.
+    late_writes: Mutex<Vec<FailedEdit>>,
+    late_write_lock: tokio::sync::Mutex<()>,
     /// Each running upload holds a receiver.
     uploads: watch::Sender<()>,
     upload_start: Notify,
@@ -71,9 +74,23 @@ impl Synchronizer {
                 account.select_bucket(bucket_index.ok_or_else(report_absence)?, None).await?
             }
         };
-        let (flush_requests, takeovers, attempts, uploads, upload_start) = Default::default();
+        let (flush_requests, takeovers, attempts, late_writes, late_write_lock, uploads, upload_start) =
+            Default::default();
         let current = watch::Sender::new(current);
-        Ok(Self { account, current, status, flush_requests, takeovers, attempts, uploads, upload_start })
+        let synchronizer = Self {
+            account,
+            current,
+            status,
+            flush_requests,
+            takeovers,
+            attempts,
+            late_writes,
+            late_write_lock,
+            uploads,
+            upload_start,
+        };
+        synchronizer.report_late_writes().await;
+        Ok(synchronizer)
     }
 
     pub fn get_current(&self) -> OpenBucket {
@@ -97,6 +114,25 @@ impl Synchronizer {
     pub fn report_queue_change(&self) {
         self.request_flush();
         self.report_listing_change();
+    }
+
+    /// Drops the stored late writes for which `is_discarded` is true.
+    pub async fn discard_late_writes(&self, is_discarded: impl Fn(&LateWrite) -> bool + Send + Sync) -> Result<()> {
+        self.get_current().namespace.retain_late_writes(|write| !is_discarded(write)).await?;
+        self.report_late_writes().await;
+        Ok(())
+    }
+
+    /// Adds the stored late writes to the status. After an error of the store, which the flushes report, it keeps the last.
+    async fn report_late_writes(&self) {
+        let _guard = self.late_write_lock.lock().await;
+        let Ok(writes) = self.get_current().namespace.list_late_writes().await else { return };
+        let to_edit = |write: &LateWrite| FailedEdit { path: write.path.to_string(), error: write.to_error().into() };
+        let edits = Vec::from_iter(writes.iter().map(to_edit));
+        let previous_edits = std::mem::replace(&mut *self.late_writes.lock(), edits.clone());
+        if previous_edits != edits {
+            self.update_attempts(|_| {});
+        }
     }
 
     /// Returns the number of requests so far.
@@ -176,6 +212,7 @@ impl Synchronizer {
         update_status(&self.status, |status| {
             status.error = attempts.get(&None).and_then(|attempt| attempt.error.clone());
             status.failed_edits = attempts.values().flat_map(|attempt| attempt.failed_edits.clone()).collect();
+            status.failed_edits.extend_from_slice(&self.late_writes.lock());
         });
     }
 
@@ -233,6 +270,7 @@ impl Synchronizer {
             if let FileError::BucketReplaced { bucket_index } = error {
                 match self.account.select_bucket(bucket_index, Some(vault)).await {
                     Ok(successor) => {
+                        self.report_late_writes().await;
                         self.current.send_replace(successor);
                         return future::pending().await;
                     }

@@ -18,6 +18,7 @@ impl Synchronizer {
         loop {
             sleep(POLL_INTERVAL).await;
             self.follow_stored_bucket().await;
+            self.report_late_writes().await;
             let Ok(keys) = self.get_current().vault.list_queue_keys().await else { continue };
             if !keys.iter().eq(start_times.keys()) {
                 update_status(&self.status, |_| {});

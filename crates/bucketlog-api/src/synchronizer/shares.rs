@@ -34,11 +34,12 @@ impl Synchronizer {
     }
 
     async fn receive_changes(&self, namespace: &Namespace, attachment: &Attachment) -> Infallible {
-        let receive_changes = |Mount { vault, .. }| async move {
+        let receive_changes = |mount: Mount| async move {
+            let vault = &mount.vault;
             let report_states = vault.watch_save_states().for_each(async |()| self.report_listing_change());
             let refresh = async || vault.refresh().await.map(|_| update_status(&self.status, |_| {}));
             let receive_change = async || {
-                self.wait_for_change(&vault).await?;
+                self.wait_for_change(vault).await?;
                 refresh().await
             };
             refresh().await?;
@@ -50,7 +51,8 @@ impl Synchronizer {
             };
             tokio::select! {
                 result = receive_until_error => result,
-                never = self.prefetch_documents(&vault) => match never {},
+                never = self.prefetch_documents(vault) => match never {},
+                never = copy_late_changes(namespace, &mount).boxed() => match never {},
                 () = report_states => unreachable!("the stream lasts as long as the vault"),
             }
         };
@@ -90,4 +92,13 @@ impl Synchronizer {
             }
         }
     }
+}
+
+/// Repeats the copy of the folder's late writes, which an outage may have prevented when the folder was opened.
+async fn copy_late_changes(namespace: &Namespace, mount: &Mount) -> Infallible {
+    let mut backoff = RETRY_BACKOFF;
+    while !namespace.copy_late_folder_changes(mount).await.unwrap_or(false) {
+        sleep(backoff.take_delay()).await;
+    }
+    future::pending().await
 }

@@ -189,7 +189,7 @@ impl Shared {
         Some(self.queue.as_ref()?.scope.as_ref()?.id)
     }
 
-    fn to_outer_path(&self, path: &VaultPath) -> VaultPath {
+    pub(crate) fn to_outer_path(&self, path: &VaultPath) -> VaultPath {
         let scope = self.queue.as_ref().and_then(|queue| queue.scope.as_ref());
         scope.map_or_else(|| path.clone(), |scope| path.add_prefix(&scope.path))
     }

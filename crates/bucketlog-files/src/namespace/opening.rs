@@ -74,8 +74,16 @@ impl Namespace {
     /// Returns the buckets of the cached vault's shared folders that can be opened, such as for their receipts.
     pub async fn open_share_buckets(&self) -> Vec<Bucket> {
         let attachments = self.list_attachments(&VaultPath::default());
+        let open_share = |attachment| async move {
+            match self.find_open_share(attachment) {
+                Some(mount) => Ok(mount),
+                None if self.vault().get_late_write_queue().is_some() => self.open_share(attachment).await,
+                // The copy of late writes names those that it omits only once, and this call drops errors.
+                None => self.create_mount(attachment, attachment.share.access.bucket_index).boxed().await,
+            }
+        };
         let mounts =
-            join_all(attachments.iter().map(|attachment| timeout(LEDGER_TIMEOUT, self.open_share(attachment)))).await;
+            join_all(attachments.iter().map(|attachment| timeout(LEDGER_TIMEOUT, open_share(attachment)))).await;
         mounts.into_iter().flatten().flatten().filter_map(|mount| mount.bucket).collect()
     }
 
@@ -216,7 +224,14 @@ impl Namespace {
         self.reopen_share(attachment, bucket_index).await
     }
 
-    async fn reopen_share(&self, attachment: &Attachment, mut bucket_index: u32) -> Result<Mount> {
+    async fn reopen_share(&self, attachment: &Attachment, bucket_index: u32) -> Result<Mount> {
+        let mount = self.create_mount(attachment, bucket_index).await?;
+        Box::pin(self.copy_late_folder_changes(&mount)).await?;
+        *self.get_slot(attachment).mount.lock() = Some(mount.clone());
+        Ok(mount)
+    }
+
+    async fn create_mount(&self, attachment: &Attachment, mut bucket_index: u32) -> Result<Mount> {
         let Share { access, file_keys } = &attachment.share;
         let file_keys = Some(file_keys.clone()).filter(|keys| !keys.is_empty());
         let allows_replaced_bucket = self.vault().0.options.allows_replaced_bucket && self.is_own(attachment);
@@ -266,8 +281,6 @@ impl Namespace {
         if let Some(hooks) = self.vault().0.removal_hooks.get() {
             hooks.prepare_share(self.vault(), &mount.vault, attachment);
         }
-        Box::pin(self.copy_late_folder_changes(&mount, access)).await?;
-        *self.get_slot(attachment).mount.lock() = Some(mount.clone());
         Ok(mount)
     }
 }

@@ -139,12 +139,12 @@ impl Queue {
         Ok(())
     }
 
-    fn encrypt_value(&self, value: &impl BorshSerialize) -> Result<Bytes> {
+    pub(super) fn encrypt_value(&self, value: &impl BorshSerialize) -> Result<Bytes> {
         Ok(self.cipher.encrypt_blob(&encode(&(Timestamp::now(), value)))?.into())
     }
 
     /// Returns the time of the write and the value, or `None` if it is missing or damaged.
-    fn decrypt_value<T: BorshDeserialize>(
+    pub(super) fn decrypt_value<T: BorshDeserialize>(
         &self,
         value: Result<Option<Bytes>, StateError>,
     ) -> Result<Option<(Timestamp, T)>> {

@@ -4,6 +4,7 @@
 //! processes flush the queue without a lock. Values of version 4 have no [`EditorState`], and a prefix of their own.
 
 mod editors;
+mod late_writes;
 #[cfg(not(target_family = "wasm"))]
 mod migration;
 
@@ -19,6 +20,8 @@ use bytes::Bytes;
 use tokio::sync::watch;
 
 pub(super) use self::editors::{EditorState, Move};
+pub use self::late_writes::LateWrite;
+pub(super) use self::late_writes::{MAX_OWN_WRITE_COUNT, OwnWrite, OwnWriteKind};
 use super::contents::compute_content_id;
 use super::error::{FileError, Result};
 use super::namespace::WeakNamespace;
@@ -45,6 +48,8 @@ pub(super) struct Queue {
     pub reassignments: watch::Sender<()>,
     /// Grows whenever the catalog of the vault or of a shared folder has changed in this process.
     pub replay_count: Arc<AtomicU64>,
+    /// See [`Namespace::keep_late_writes`].
+    pub keeps_late_writes: Arc<AtomicBool>,
     has_removed_expired: Arc<AtomicBool>,
     cipher: Arc<BlobCipher>,
     #[cfg(not(target_family = "wasm"))]
@@ -124,6 +129,7 @@ impl Queue {
             scope: None,
             reassignments: watch::Sender::default(),
             replay_count: Arc::default(),
+            keeps_late_writes: Arc::default(),
             has_removed_expired: Arc::default(),
         })
     }

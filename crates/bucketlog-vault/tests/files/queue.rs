@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 
 use bucketlog_proof::{NetworkId, Policy, encode};
 use bucketlog_vault::Keys;
-use bucketlog_vault::files::{EntryLog, GarbageOptions, Prefetcher, Timestamp, Vault, VaultOptions, VaultPath};
+use bucketlog_vault::files::{
+    EntryLog, FileError, GarbageOptions, Prefetcher, Timestamp, Vault, VaultOptions, VaultPath,
+};
 use bucketlog_vault_core::envelope::{BodyKind, Link, compress_bytes};
 use bucketlog_vault_core::keyring::Keyring;
 use bucketlog_vault_core::record::{Operation, Record};
@@ -254,6 +256,30 @@ async fn wait_ends_when_a_failed_head_names_a_successor() {
     device.log.control.send_modify(|control| control.salvaged_index = Some(1));
     tokio::time::advance(std::time::Duration::from_secs(301)).await;
     assert!(matches!(futures::FutureExt::now_or_never(device.vault.wait_for_change()), Some(Ok(()))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_ends_when_another_call_has_found_a_successor() {
+    let device = TestBucket::new().open_device().await;
+    let mut wait = Box::pin(device.vault.wait_for_change());
+    assert!(futures::poll!(&mut wait).is_pending());
+    device.log.control.send_modify(|control| control.salvaged_index = Some(1));
+    device.vault.refresh().await.unwrap_err();
+    assert!(matches!(futures::FutureExt::now_or_never(wait), Some(Ok(()))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn unanswered_append_ends_once_the_bucket_has_a_successor() {
+    let (device, path) = (TestBucket::new().open_device().await, parse_path("note"));
+    save_note(&device, "saved").await;
+    device.log.pause_after(0);
+    let (mut write, timeout) =
+        (Box::pin(device.vault.write_file(&path, "late", None)), std::time::Duration::from_secs(10));
+    tokio::time::timeout(timeout, &mut write).await.expect_err("the append waits while there is no successor");
+    device.log.control.send_modify(|control| control.salvaged_index = Some(1));
+    let error = tokio::time::timeout(timeout, write).await.expect("the append has ended").unwrap_err();
+    // The entry may be saved, so the error is not a refusal.
+    assert!(matches!(error, FileError::Client(error) if error.kind() == bucketlog_client::ErrorKind::Unavailable));
 }
 
 #[tokio::test]

@@ -65,7 +65,9 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
             Ok((false, if may_be_imported { find_write(&session, locked).await? } else { None }))
         };
         match signals.run_until_signal(inspect_log).await.context("the write is not confirmed")? {
-            (_, Some(position)) => return report_append(context, locked, position, Some(known_size), None),
+            (_, Some(position)) => {
+                return report_append(context, &vault, locked, position, Some(known_size), None).await;
+            }
             (true, None) => retried_write = None,
             (false, None) => {}
         }
@@ -118,7 +120,7 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     if is_retry && result.as_ref().is_err_and(is_expired) {
         let found = signals.run_until_signal(find_write(&session, &locked)).await;
         if let Some(position) = found.context("the write is not confirmed")? {
-            return report_append(context, &locked, position, Some(known_size), None);
+            return report_append(context, &vault, &locked, position, Some(known_size), None).await;
         }
         locked.remove_file()?;
         drop(signals);
@@ -143,7 +145,7 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
         print_diagnostic(&format!("warning: other keys can decrypt this entry only after the next write: {error:#}"));
     }
     let position = (saved.sequence, *saved.checkpoint.checkpoint());
-    report_append(context, &locked, position, is_retry.then_some(known_size), receipt_path)
+    report_append(context, &vault, &locked, position, is_retry.then_some(known_size), receipt_path).await
 }
 
 /// Encrypts `plaintext`. Fails with [`FileError::BucketReplaced`] if the bucket is known to have a successor.
@@ -282,8 +284,9 @@ async fn search_log(session: &Session, locked: &LockedWrite) -> Result<SearchRes
 
 /// Prints the result and removes the write from the profile. For a retry, `retry_size` is the log size that the profile
 /// knew before the command.
-fn report_append(
+async fn report_append(
     context: &Context,
+    vault: &Vault,
     locked: &LockedWrite,
     (sequence, checkpoint): (u64, Checkpoint),
     retry_size: Option<u64>,
@@ -298,6 +301,7 @@ fn report_append(
              {sequence}; if this is a new write and not its retry, run the command again"
         );
     }
+    vault.record_own_blob(sequence).await;
     let (Checkpoint { size, root, .. }, is_retry) = (checkpoint, retry_size.is_some());
     let json =
         json!({ "sequence": sequence, "size": size, "root": root, "receipt": receipt_path, "is_retry": is_retry });

@@ -1,6 +1,7 @@
 //! Copies the changes that a device saved in a bucket that an import had already replaced.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bucketlog_client::{Bucket, Client, Error, ErrorKind, Source, UnavailableCause};
@@ -12,6 +13,7 @@ use itertools::Itertools;
 
 use crate::error::{FileError, Result};
 use crate::namespace::{LEDGER_TIMEOUT, Mount, Namespace};
+use crate::queue::{LateWrite, MAX_OWN_WRITE_COUNT, OwnWrite, OwnWriteKind, Queue};
 use crate::{BucketAccess, Conflict, Timestamp, Vault, VaultPath, Version, VersionSummary};
 
 /// How far the ledger's time in an answer may lag behind the local time of its arrival.
@@ -20,18 +22,52 @@ const MAX_LEDGER_LAG_MS: u64 = 5000;
 const MAX_NAMED_PATH_COUNT: usize = 20;
 
 impl Namespace {
+    /// From now on, the late writes that cannot be copied cause no [`FileError::LateWrites`], and stay in the store.
+    #[doc(hidden)]
+    pub fn keep_late_writes(&self) {
+        self.vault().0.queue.iter().for_each(|queue| queue.keeps_late_writes.store(true, Ordering::Relaxed));
+    }
+
+    /// Lists the kept late writes by path, after it has dropped those whose path this device has changed again.
+    #[doc(hidden)]
+    pub async fn list_late_writes(&self) -> Result<Vec<LateWrite>> {
+        let is_repeated = |write: &LateWrite| {
+            let attachment = self.find_parent_attachment(&write.path);
+            let mount = attachment.map_or_else(|| Some(self.get_root_mount()), |item| self.find_open_share(&item));
+            mount.is_some_and(|mount| {
+                let catalog = &mount.vault.0.state.read().catalog;
+                catalog.get_versions(&mount.to_inner_path(&write.path)).iter().any(|version| {
+                    version.device == mount.vault.0.device
+                        && version.time > write.report_time
+                        && version.node().is_none() == write.is_removal
+                })
+            })
+        };
+        let mut writes = self.retain_late_writes(|write| !is_repeated(write)).await?;
+        writes.sort_by(|left, right| left.path.cmp(&right.path));
+        writes.dedup_by(|left, right| (&left.path, left.is_removal) == (&right.path, right.is_removal));
+        Ok(writes)
+    }
+
+    /// Drops the kept late writes for which `is_kept` is false, and returns the others.
+    #[doc(hidden)]
+    pub async fn retain_late_writes(
+        &self,
+        is_kept: impl Fn(&LateWrite) -> bool + Send + Sync,
+    ) -> Result<Vec<LateWrite>> {
+        let Some(queue) = &self.vault().0.queue else { return Ok(Vec::new()) };
+        queue.retain_late_writes(is_kept).await
+    }
+
     /// Copies this device's late changes in the buckets that the folder of `mount` has had before.
     ///
     /// Another of the user's devices may have recorded the folder's new bucket, so each device lists those that it has opened.
-    pub(in crate::namespace) async fn copy_late_folder_changes(
-        &self,
-        mount: &Mount,
-        access: &BucketAccess,
-    ) -> Result<()> {
-        let Some(bucket) = mount.bucket.as_ref().filter(|_| !self.vault().0.options.allows_replaced_bucket) else {
-            return Ok(());
-        };
-        let (client, vault) = (bucket.client(), &mount.vault);
+    /// Returns false if one of them cannot be examined yet.
+    #[doc(hidden)]
+    pub async fn copy_late_folder_changes(&self, mount: &Mount) -> Result<bool> {
+        let bucket = mount.bucket.as_ref().filter(|_| !self.vault().0.options.allows_replaced_bucket);
+        let Some((bucket, attachment)) = bucket.zip(mount.attachment.as_ref()) else { return Ok(true) };
+        let (client, vault, access) = (bucket.client(), &mount.vault, &attachment.share.access);
         let first_bucket = BucketId::derive(&access.owner, get_first_index(mount.bucket_index));
         let cache = vault.0.cache.select_bucket(*client.network_id(), &first_bucket);
         let stored_indexes = cache.load_opened_indexes().await;
@@ -46,9 +82,10 @@ impl Namespace {
             };
             match copy.await {
                 Ok(_) => {}
-                Err(FileError::LateWrites { paths, cause }) => {
-                    let paths = paths.iter().map(|path| mount.to_outer_path(path)).collect();
-                    result = Err(FileError::LateWrites { paths, cause });
+                Err(FileError::LateWrites { paths, removed_paths, cause }) => {
+                    let [paths, removed_paths] = [paths, removed_paths]
+                        .map(|paths| paths.iter().map(|path| mount.to_outer_path(path)).collect());
+                    result = Err(FileError::LateWrites { paths, removed_paths, cause });
                 }
                 Err(error) => {
                     tracing::warn!(%error, bucket_index, "cannot examine a replaced bucket of a shared folder yet");
@@ -59,14 +96,25 @@ impl Namespace {
         if indexes != stored_indexes {
             cache.store_opened_indexes(&indexes).await;
         }
-        result
+        result.map(|()| indexes.len() == 1)
     }
 }
 
 impl FileError {
-    pub(crate) fn format_paths(paths: &[VaultPath]) -> String {
-        let names = paths.iter().take(MAX_NAMED_PATH_COUNT).join(", ");
-        match paths.len().saturating_sub(MAX_NAMED_PATH_COUNT) {
+    pub(crate) fn from_late_writes(writes: &[LateWrite]) -> Self {
+        let list_paths = |is_removal| {
+            writes.iter().filter(|write| write.is_removal == is_removal).map(|write| write.path.clone()).collect()
+        };
+        let cause = writes.iter().map(|write| &write.cause).unique().join("; ");
+        Self::LateWrites { paths: list_paths(false), removed_paths: list_paths(true), cause }
+    }
+
+    pub(crate) fn format_paths(paths: &[VaultPath], removed_paths: &[VaultPath]) -> String {
+        let to_name =
+            |path: &VaultPath| if path.is_root() { "changes of unknown paths".into() } else { path.to_string() };
+        let removals = removed_paths.iter().map(|path| format!("the removal of {path}"));
+        let names = paths.iter().map(to_name).chain(removals).take(MAX_NAMED_PATH_COUNT).join(", ");
+        match (paths.len() + removed_paths.len()).saturating_sub(MAX_NAMED_PATH_COUNT) {
             0 => names,
             count => format!("{names} and {count} further paths"),
         }
@@ -76,7 +124,11 @@ impl FileError {
 impl Vault {
     /// Returns when the ledger fenced this vault's bucket, by this device's clock, and the bucket's agreement.
     pub async fn find_fence_time(&self, client: &Client) -> Result<Option<(Timestamp, Agreement)>, Error> {
-        let (state, agreement) = client.get_replacement_state(self.0.bucket).await?;
+        let (state, agreement) = match client.get_replacement_state(self.0.bucket).await {
+            // The ledger has pruned the bucket.
+            Err(Error::BucketNotFound { .. }) => return Ok(None),
+            result => result?,
+        };
         let now = Timestamp::now();
         let now_ms = now.seconds as u64 * 1000 + u64::from(now.nanoseconds) / 1_000_000;
         let ledger_time_ms =
@@ -100,8 +152,12 @@ impl Vault {
         let (client, handled_size) = (bucket.client(), replaced.0.cache.load_copied_size().await);
         let get_number =
             |path: &VaultPath| replaced.0.state.read().catalog.get_versions(path).last().map(|last| last.number);
-        let has_new_change =
-            |start| replaced.list_own_changes(start).iter().any(|path| get_number(path) >= Some(handled_size));
+        let mut deletions = self.load_own_writes(replaced, OwnWriteKind::Deletion).await?;
+        deletions.retain(|deletion| deletion.sequence >= handled_size);
+        let has_new_change = |start| {
+            deletions.iter().any(|deletion| deletion.time >= start)
+                || replaced.list_own_changes(start).iter().any(|path| get_number(path) >= Some(handled_size))
+        };
         if !has_new_change(Timestamp::default()) {
             return Ok(Default::default());
         }
@@ -117,45 +173,139 @@ impl Vault {
         }
         self.refresh_history().await?;
         let mut paths = self.list_missing_changes(replaced, start);
-        let mut first_number = handled_size;
+        deletions.retain(|deletion| deletion.time >= start);
+        let numbers = paths.iter().filter_map(get_number).chain(deletions.iter().map(|deletion| deletion.sequence));
+        let (numbers, mut first_number) = (BTreeSet::from_iter(numbers), handled_size);
         // A change that the import has copied, and that was deleted since, must not return.
-        for number in paths.iter().filter_map(get_number).sorted().dedup().filter(|_| successor == bucket.id()) {
-            match bucket.read(number).await {
-                Ok(entry) if entry.header.write_id.get_imported_sequence() == Some(number) => {
-                    first_number = first_number.max(number + 1);
-                }
-                Ok(_) | Err(Error::EntryNotFound { .. }) => break,
-                Err(error) => return Err(error.into()),
-            }
+        if successor == bucket.id() {
+            first_number = first_number.max(find_imported_size(bucket, numbers).await?);
         }
         paths.retain(|path| get_number(path) >= Some(first_number));
-        // One path that cannot be copied fails its whole group.
-        let (paths, attached_paths): (Vec<_>, _) =
-            paths.into_iter().partition(|path| self.check_detached(path).is_ok());
-        let (cached_paths, other_paths): (Vec<_>, _) =
-            paths.into_iter().partition(|path| self.can_copy_offline(replaced, path));
-        let (mut copied, mut conflicts, mut uncopied, mut cause) = (Vec::new(), Vec::new(), Vec::new(), None);
-        for (paths, is_cached) in [(cached_paths, true), (other_paths, false), (attached_paths, false)] {
-            match self.copy_paths(replaced, &paths).await {
-                Ok(new_conflicts) => {
-                    copied.extend(paths);
-                    conflicts.extend(new_conflicts);
-                }
-                Err(error @ FileError::BucketReplaced { .. }) if is_cached => return Err(error),
-                Err(FileError::Client(error)) if is_cached && error.kind() == ErrorKind::Unavailable => {
-                    return Err(error.into());
-                }
-                Err(error) => {
-                    uncopied.extend(paths);
-                    cause = Some(error);
-                }
-            }
+        deletions.retain(|deletion| deletion.sequence >= first_number);
+
+        let mut uncopied = self.list_missing_deletions(replaced, &deletions);
+        let (copied, conflicts) = self.copy_available_paths(replaced, paths, &mut uncopied).await?;
+        // The report is durable before the changes count as handled.
+        if let Some(queue) = self.get_late_write_queue() {
+            uncopied.iter_mut().for_each(|write| write.path = self.0.to_outer_path(&write.path));
+            queue.add_late_writes(&std::mem::take(&mut uncopied)).await?;
         }
         replaced.record_changes_as_copied().await;
-        match cause {
-            Some(cause) => Err(FileError::LateWrites { paths: uncopied, cause: cause.to_string() }),
-            None => Ok((copied, conflicts)),
+        if uncopied.is_empty() { Ok((copied, conflicts)) } else { Err(FileError::from_late_writes(&uncopied)) }
+    }
+
+    /// Applies the last change of those of the ascending `paths` that can be copied, and adds the others to `uncopied`.
+    ///
+    /// It applies no removal unless it can copy all paths, because the removal may be one half of a rename.
+    async fn copy_available_paths(
+        &self,
+        replaced: &Vault,
+        mut paths: Vec<VaultPath>,
+        uncopied: &mut Vec<LateWrite>,
+    ) -> Result<(Vec<VaultPath>, Vec<Conflict>)> {
+        replaced.0.prefers_cached_packs.store(true, Ordering::Relaxed);
+        let is_removal = |path: &VaultPath| replaced.get_item(path).is_none();
+        let mut omit_paths = |paths: &mut Vec<_>,
+                              is_omitted: &(dyn Fn(&VaultPath) -> bool + Sync),
+                              cause: &FileError| {
+            let (cause, report_time) = (cause.to_string(), Timestamp::now());
+            let to_write = |path| LateWrite { is_removal: is_removal(&path), path, cause: cause.clone(), report_time };
+            uncopied.extend(paths.extract_if(.., |path| is_omitted(path) || is_removal(path)).map(to_write));
+        };
+        if let Some(cause) = paths.iter().find_map(|path| self.check_detached(path).err()) {
+            omit_paths(&mut paths, &|path| self.check_detached(path).is_err(), &cause);
         }
+        let uncached_paths = self.list_uncached_paths(replaced, &paths).await;
+        let mut result = self.copy_paths(replaced, &paths).await;
+        if let Some(cause) = result.as_ref().err().filter(|_| !uncached_paths.is_empty()) {
+            omit_paths(&mut paths, &|path| uncached_paths.contains(path), cause);
+            result = self.copy_paths(replaced, &paths).await;
+        }
+        match result {
+            Ok(conflicts) => Ok((paths, conflicts)),
+            Err(error @ FileError::BucketReplaced { .. }) => Err(error),
+            Err(FileError::Client(error)) if error.kind() == ErrorKind::Unavailable => Err(error.into()),
+            Err(cause) => {
+                omit_paths(&mut paths, &|_| true, &cause);
+                Ok(Default::default())
+            }
+        }
+    }
+
+    /// Lists the topmost paths that this vault has versions of, and that one of the `deletions` has deleted in `replaced`.
+    fn list_missing_deletions(&self, replaced: &Vault, deletions: &[OwnWrite]) -> Vec<LateWrite> {
+        let hashes = BTreeSet::from_iter(deletions.iter().filter_map(|deletion| deletion.path_hash));
+        let (root, mut paths) = (VaultPath::default(), BTreeSet::new());
+        if !hashes.is_empty() {
+            let catalog = &self.0.state.read().catalog;
+            let roots = catalog.walk_tree(&root).filter(|(path, _)| hashes.contains(&OwnWrite::hash_path(path)));
+            paths.extend(roots.flat_map(|(root, _)| catalog.walk_tree(root)).map(|(path, _)| path.clone()));
+        }
+        // The device may have stored a path again.
+        paths.retain(|path| replaced.get_item(path).is_none());
+        let to_write = |path: &VaultPath, cause: &str| LateWrite {
+            path: path.clone(),
+            is_removal: true,
+            cause: cause.into(),
+            report_time: Timestamp::now(),
+        };
+        let topmost = paths.iter().filter(|path| path.parent().is_none_or(|parent| !paths.contains(&parent)));
+        let mut writes = Vec::from_iter(topmost.map(|path| to_write(path, "a deletion of history is not copied")));
+        if deletions.len() >= MAX_OWN_WRITE_COUNT {
+            let cause = format!("the device knows only its last {MAX_OWN_WRITE_COUNT} deletions");
+            writes.push(LateWrite { is_removal: false, ..to_write(&root, &cause) });
+        }
+        writes
+    }
+
+    /// Records that this device has appended the application's blob `sequence`, for [`Self::list_late_blobs`].
+    #[doc(hidden)]
+    pub async fn record_own_blob(&self, sequence: u64) {
+        // The owner finds its blobs in the replaced bucket.
+        if let Some(queue) = self.0.queue.as_ref().filter(|_| self.0.is_guest) {
+            let write = OwnWrite { sequence, time: Timestamp::now(), path_hash: None };
+            queue.add_own_write(&self.0.bucket, OwnWriteKind::Blob, write).await;
+        }
+    }
+
+    /// Records that this device's record `sequence` has deleted `path`, whose name the next collection drops.
+    pub(crate) async fn record_own_deletion(&self, sequence: u64, path: &VaultPath) {
+        if let Some(queue) = &self.0.queue {
+            let write = OwnWrite { sequence, time: Timestamp::now(), path_hash: Some(OwnWrite::hash_path(path)) };
+            Box::pin(queue.add_own_write(&self.0.bucket, OwnWriteKind::Deletion, write)).await;
+        }
+    }
+
+    /// Lists the blobs of [`Self::record_own_blob`] that follow the fence of this vault's bucket and that `current` lacks.
+    /// Also returns true if earlier ones may be missing too.
+    #[doc(hidden)]
+    pub async fn list_late_blobs(&self, current: &Bucket) -> Result<(Vec<u64>, bool)> {
+        let blobs = self.load_own_writes(self, OwnWriteKind::Blob).await?;
+        if blobs.is_empty() {
+            return Ok(Default::default());
+        }
+        let Some((start, _)) = self.find_fence_time(current.client()).await? else { return Ok(Default::default()) };
+        let mut sequences =
+            BTreeSet::from_iter(blobs.iter().filter(|blob| blob.time >= start).map(|blob| blob.sequence));
+        let imported_size = match find_imported_size(current, sequences.clone()).await {
+            // An import that cannot read the old policy keeps no grant.
+            Err(error) if error.is_unauthorized() => 0,
+            result => result?,
+        };
+        let sequences = Vec::from_iter(sequences.split_off(&imported_size));
+        let is_incomplete = sequences.len() >= MAX_OWN_WRITE_COUNT;
+        Ok((sequences, is_incomplete))
+    }
+
+    /// Returns this device's writes of `kind` in the bucket of `source`, which has the same store.
+    async fn load_own_writes(&self, source: &Vault, kind: OwnWriteKind) -> Result<Vec<OwnWrite>> {
+        let Some(queue) = &self.0.queue else { return Ok(Vec::new()) };
+        queue.load_own_writes(&source.0.bucket, kind).await
+    }
+
+    /// Returns the queue after [`Namespace::keep_late_writes`].
+    pub(crate) fn get_late_write_queue(&self) -> Option<&Queue> {
+        self.0.queue.as_ref().filter(|queue| queue.keeps_late_writes.load(Ordering::Relaxed))
     }
 
     /// Lists the paths whose last change this device has made since `start`, as of the last refresh or the cache.
@@ -214,20 +364,22 @@ impl Vault {
         Ok(result.map(|(_, conflicts)| conflicts).unwrap_or_default())
     }
 
-    /// Returns true if each chunk of `path` in `replaced` is in this vault or in a record, which the cache has.
-    fn can_copy_offline(&self, replaced: &Vault, path: &VaultPath) -> bool {
-        let (source, target) = (replaced.0.state.read(), self.0.state.read());
-        let is_in_record = |hash| {
-            source
-                .catalog
-                .chunks
-                .get_location(hash)
-                .is_some_and(|location| source.record_entries.contains(&location.pack))
-        };
-        let node = source.catalog.get_versions(path).last().and_then(Version::node);
-        node.iter()
-            .flat_map(|node| node.chunks())
-            .all(|hash| target.catalog.chunks.is_reusable(hash) || is_in_record(hash))
+    /// Returns those of `paths` in `replaced` that have a chunk that is neither in this vault nor in the cache.
+    async fn list_uncached_paths(&self, replaced: &Vault, paths: &[VaultPath]) -> BTreeSet<VaultPath> {
+        let mut required_packs = Vec::new();
+        {
+            let (source, target) = (&replaced.0.state.read().catalog, &self.0.state.read().catalog);
+            for path in paths {
+                let node = source.get_versions(path).last().and_then(Version::node);
+                let hashes = node.iter().flat_map(|node| node.chunks()).filter(|hash| !target.chunks.is_reusable(hash));
+                required_packs
+                    .extend(hashes.map(|hash| (path, source.chunks.get_location(hash).map(|item| item.pack))));
+            }
+        }
+        let packs = BTreeSet::from_iter(required_packs.iter().filter_map(|(_, pack)| *pack));
+        let missing = BTreeSet::from_iter(replaced.0.cache.select_missing_entries(Vec::from_iter(packs)).await);
+        required_packs.retain(|(_, pack)| pack.is_none_or(|pack| missing.contains(&pack)));
+        required_packs.into_iter().map(|(path, _)| path.clone()).collect()
     }
 
     /// Keeps the changes so far from being copied again, after the successor has replaced or removed them.
@@ -258,6 +410,10 @@ impl Vault {
             });
         }
         self.mirror_tree(&root, &removed, replaced, &Default::default()).await?;
+        // The caller names them, so `copy_late_changes` must not.
+        if let Some(queue) = &self.0.queue {
+            queue.remove_own_writes(&replaced.0.bucket, OwnWriteKind::Deletion).await?;
+        }
         Ok(removed.into_keys().filter(|path| self.get_item(path).is_none()).collect())
     }
 
@@ -275,4 +431,17 @@ impl Vault {
         paths.sort();
         paths
     }
+}
+
+/// Returns the successor of the last of `sequences` up to which an import has copied them to `bucket`, or else 0.
+async fn find_imported_size(bucket: &Bucket, sequences: BTreeSet<u64>) -> Result<u64> {
+    let mut size = 0;
+    for sequence in sequences {
+        match bucket.read(sequence).await {
+            Ok(entry) if entry.header.write_id.get_imported_sequence() == Some(sequence) => size = sequence + 1,
+            Ok(_) | Err(Error::EntryNotFound { .. }) => break,
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(size)
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use bucketlog_client::Error;
 use bucketlog_proof::EntryKind;
 use bucketlog_vault::files::{Attachment, Conflict, FileError, Share, Vault, VaultOptions, VaultPath};
@@ -53,15 +53,32 @@ pub async fn copy_late_writes(context: &Context, session: &Session) -> Result<()
 async fn copy_guest_writes(context: &Context, session: &Session) -> Result<()> {
     let current = open_last_successor(context, session).await?;
     let (vault, replaced) = (open_vault(&current).await?, open_vault(session).await?);
-    let (paths, conflicts) = match vault.copy_late_changes(&current.bucket, &replaced).await {
+    let (sequences, is_incomplete) = replaced.list_late_blobs(&current.bucket).await.map_err(convert_error)?;
+    let result = copy_guest_files(&current, &vault, &replaced).await;
+    if sequences.is_empty() {
+        return result;
+    }
+    // A copy would have another sequence number than the one that `append` has reported.
+    let message = format!(
+        "the new bucket lacks the entries {sequences:?}{}, which this device saved after the import; append them again",
+        if is_incomplete { " and possibly earlier ones" } else { "" }
+    );
+    Err(match result {
+        Ok(()) => anyhow!(message),
+        Err(error) => error.context(message),
+    })
+}
+
+async fn copy_guest_files(current: &Session, vault: &Vault, replaced: &Vault) -> Result<()> {
+    let (paths, conflicts) = match vault.copy_late_changes(&current.bucket, replaced).await {
         // An import that cannot read the old policy keeps no grant.
         Err(error) if error.is_unauthorized() => {
-            let start = replaced.find_fence_time(session.bucket.client()).await?.map(|(start, _)| start);
+            let start = replaced.find_fence_time(current.bucket.client()).await?.map(|(start, _)| start);
             let paths =
                 Vec::from_iter(replaced.list_own_changes(start.unwrap_or_default()).iter().map(ToString::to_string));
             bail!(
                 "cannot copy {}, which this device saved after the import; ask the owner to repeat its `bucketlog grant`",
-                paths.join(", ")
+                if paths.is_empty() { "a deletion".to_owned() } else { paths.join(", ") }
             );
         }
         result => result.map_err(convert_error)?,

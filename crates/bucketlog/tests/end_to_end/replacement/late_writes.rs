@@ -1,6 +1,7 @@
 //! Writes that primaries save while a partition hides from them that an import has replaced their bucket.
 
 use bucketlog::cluster::Signal;
+use bucketlog_api::Session;
 
 use super::{get_file, start_large_cluster};
 use crate::api::{create_device, wait_for_state};
@@ -122,12 +123,14 @@ fn guests_members_and_sessions_keep_the_writes_that_a_partitioned_bucket_saved_a
 }
 
 /// Has a session save `diary` and `project/private` in a replaced vault whose successor shares `project`, and then switch.
-fn write_below_a_later_share(check_session: impl FnOnce(&bucketlog_api::Session)) {
+fn write_below_a_later_share(check_session: impl FnOnce(Session, &dyn Fn() -> Session)) {
     let cluster = start_large_cluster();
     let (Owner { user, phrase, primaries }, member) = (cluster.create_owner(), cluster.create_owner().user);
     user.put_text("project/plan", "archived");
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let session = runtime.block_on(create_device(&cluster).sign_in(&phrase)).unwrap();
+    let device = create_device(&cluster);
+    let sign_in = || runtime.block_on(device.sign_in(&phrase)).unwrap();
+    let session = sign_in();
     runtime.block_on(session.read_file("project/plan", None)).unwrap();
     user.get_json(&["export", "archive"]);
     user.get_json(&["audit", "--full"]);
@@ -149,30 +152,93 @@ fn write_below_a_later_share(check_session: impl FnOnce(&bucketlog_api::Session)
     });
     assert!(!user.run_command(&["get", "project/private", "-"], b"").status.success());
     assert_eq!(get_file(&user, "diary"), "late");
-    check_session(&session);
+    check_session(session, &sign_in);
 }
 
 #[test]
-#[ignore = "under load it shows journal/bugs/session-does-not-follow-import-after-partition.md"]
 fn late_write_below_a_later_share_keeps_no_other_file_from_being_copied() {
-    write_below_a_later_share(|_| {});
+    write_below_a_later_share(|_, _| {});
 }
 
-/// An expected failure. See `journal/bugs/session-drops-report-of-late-write.md`.
+/// Returns the paths of the failed edits that name a late write.
+fn list_late_paths(session: &Session) -> Vec<String> {
+    let edits = session.get_status().failed_edits.into_iter();
+    edits.filter(|edit| edit.error.message.starts_with("the new bucket lacks")).map(|edit| edit.path).collect()
+}
+
 #[test]
-#[ignore = "under load it shows journal/bugs/session-does-not-follow-import-after-partition.md"]
-#[should_panic(expected = "the report has not lasted")]
 fn session_keeps_reporting_a_late_write_that_it_cannot_copy() {
-    write_below_a_later_share(|session| {
-        let has_report = || session.get_status().error.is_some() || !session.get_status().failed_edits.is_empty();
-        wait_until("the status has no error", || (!has_report()).then_some(()));
-        panic!("the report has not lasted");
+    write_below_a_later_share(|session, sign_in| {
+        wait_until("the status has the report", || (list_late_paths(&session) == ["project/private"]).then_some(()));
+        drop(session);
+        let session = sign_in();
+        assert_eq!(list_late_paths(&session), ["project/private"]);
+        block_on(session.discard_edits("project/private")).unwrap();
+        assert!(list_late_paths(&session).is_empty());
+        assert!(list_late_paths(&sign_in()).is_empty());
     });
 }
 
-/// An expected failure. See `journal/bugs/known-partitioned-bucket-saves-after-import.md`.
 #[test]
-#[should_panic(expected = "the guest's late entry is not named")]
+fn member_session_reports_late_changes_until_it_repeats_them() {
+    let cluster = start_large_cluster();
+    let (Owner { user, primaries, .. }, member) = (cluster.create_owner(), cluster.create_owner());
+    ["Trip/plan", "Trip/deleted"].iter().for_each(|path| user.put_text(path, "archived"));
+    user.share_folder("Trip", &member.user, "Trip", &["--delete"]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let session = runtime.block_on(create_device(&cluster).sign_in(&member.phrase)).unwrap();
+    runtime.block_on(session.read_file("Trip/plan", None)).unwrap();
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["audit", "--full"]);
+    import_unnoticed(&cluster, &user, &primaries);
+    user.get_json(&["share", "Trip", &member.user.get_key(), "--delete"]);
+    resume_without_ledger(&cluster, &primaries);
+    runtime.block_on(session.delete_tree("Trip/deleted")).unwrap();
+    runtime.block_on(session.write_file("Trip/large", generate_bytes(1_200_000), None)).unwrap();
+
+    cluster.start_all();
+    wait_until("the session reports both paths", || {
+        runtime.block_on(session.read_file("Trip/plan", None)).ok();
+        (list_late_paths(&session) == ["Trip/deleted", "Trip/large"]).then_some(())
+    });
+    runtime.block_on(session.delete_tree("Trip/deleted")).unwrap();
+    assert_eq!(list_late_paths(&session), ["Trip/large"]);
+    runtime.block_on(session.write_file("Trip/large", "repeated".into(), None)).unwrap();
+    wait_until("the report has ended", || list_late_paths(&session).is_empty().then_some(()));
+}
+
+#[test]
+fn guest_copies_small_late_files_and_names_its_other_late_changes() {
+    let cluster = start_large_cluster();
+    let (Owner { user, primaries, .. }, guest) = (cluster.create_owner(), cluster.create_user());
+    ["deleted/file", "source"].iter().for_each(|path| user.put_text(path, path));
+    guest.join_bucket(&user, &["--delete"]);
+    assert_eq!(get_file(&guest, "source"), "source");
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["audit", "--full"]);
+    import_unnoticed(&cluster, &user, &primaries);
+    user.get_json(&["grant", &guest.get_key(), "--delete"]);
+    resume_without_ledger(&cluster, &primaries);
+    guest.get_json(&["rm", "deleted"]);
+    std::fs::create_dir(guest.get_path("small")).unwrap();
+    let small_paths = ["small/first", "small/second"];
+    small_paths.iter().for_each(|path| std::fs::write(guest.get_path(path), path).unwrap());
+    guest.get_json(&["put", "small", "small"]);
+    guest.get_json(&["mv", "source", "destination"]);
+    guest.get_stdout(&["put", "-", "destination"], &generate_bytes(200_000));
+
+    cluster.start_all();
+    let stderr = wait_until("the guest notices the import", || {
+        Some(String::from_utf8(guest.run_command(&["ls"], b"").stderr).unwrap())
+            .filter(|text| text.contains("an import"))
+    });
+    assert!(stderr.contains("lacks destination, the removal of deleted, the removal of source, which"), "{stderr}");
+    assert_eq!(small_paths.map(|path| get_file(&user, path)), small_paths);
+    assert_eq!(get_file(&user, "source"), "source");
+    assert_eq!(get_file(&guest, "deleted/file"), "deleted/file");
+}
+
+#[test]
 fn late_append_of_a_guest_is_reported() {
     let cluster = start_large_cluster();
     let (Owner { user, primaries, .. }, guest) = (cluster.create_owner(), cluster.create_user());
@@ -190,4 +256,26 @@ fn late_append_of_a_guest_is_reported() {
             .filter(|text| text.contains("an import"))
     });
     assert!(stderr.contains(&format!("lacks the entries [{sequence}]")), "the guest's late entry is not named");
+}
+
+/// An expected failure. See `journal/bugs/known-partitioned-bucket-saves-after-import.md`.
+#[test]
+#[should_panic(expected = "the large file is not copied")]
+fn large_late_file_of_a_guest_is_copied() {
+    let cluster = start_large_cluster();
+    let (Owner { user, primaries, .. }, guest) = (cluster.create_owner(), cluster.create_user());
+    guest.join_bucket(&user, &[]);
+    guest.put_text("small", "archived");
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["audit", "--full"]);
+    import_unnoticed(&cluster, &user, &primaries);
+    user.get_json(&["grant", &guest.get_key()]);
+    resume_without_ledger(&cluster, &primaries);
+    guest.get_stdout(&["put", "-", "large"], &generate_bytes(200_000));
+
+    cluster.start_all();
+    wait_until("the guest notices the import", || {
+        String::from_utf8_lossy(&guest.run_command(&["ls"], b"").stderr).contains("an import").then_some(())
+    });
+    assert!(user.run_command(&["ls", "large"], b"").status.success(), "the large file is not copied");
 }
