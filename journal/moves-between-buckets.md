@@ -49,5 +49,5 @@ Only the second was measured.
 - A record that has no effect stays in the log until the next `rm` or `gc`, and members have its key. Its text precedes the end of the move.
 - If the move ends during the fifth attempt, that edit restores the file, and the editor's later edits fail. They stay in the folder if that flush is interrupted.
 - A save before the move's removal keeps the file in the folder. `mv` says so, and the bindings' `rename_tree` fails.
-- If a new file has taken the path by the next `sync`, there is no removal, and [only a copy shows the move](bugs/members-read-edit-after-sync-replaces-moved-note.md).
+- If a new file has taken the path by the next `sync`, there is no removal, and [the write is marked as a possible substitution](bugs/members-read-edit-after-sync-replaces-moved-note.md).
 - The edit is listed under the old path.

@@ -10,4 +10,5 @@ Status: fixed. Rank 4. Found by an independent model-run test. It was a regressi
 
 **Cost.** One more request to the ledger for each query.
 
-**Test.** None, because the symptom is only a duration. The finder's script was run again.
+**Tests.** `consecutive_refusals_take_two_requests_each_and_wait_for_no_keepalive_or_timer`, in the provider's `feed_confirmation.rs`, counts the requests of 96 confirmations to a mock ledger, on a stopped clock. It failed without the second stream.
+`queries_wait_after_their_burst` checks the limit. Neither counts the requests of `sync` itself.

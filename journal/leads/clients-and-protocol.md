@@ -78,4 +78,4 @@ These came up later, and are not settled.
 | A device of release 0.4 gets the cause of `Queued` as a plain refusal, so it may see a final refusal of a held entry. | [Fixed](../bugs/old-device-gets-final-refusal-of-queued-entry.md) for the holder's answer. |
 | The client drops a `Queued` reply to a cancelled attempt, and may then miss a forwarded copy. | Reproduced against mock providers, and [fixed](../bugs/cancelled-request-hides-forwarded-entry.md). |
 | After `cluster up` has accepted the loss of a moved cluster, `init` exits 4 for 15 s. | [Fixed](../bugs/cluster-up-returns-before-resumption.md). |
-| After WebDAV has replaced a directory, `put` warns and skips the displaced files. | Seen once. Earlier code stored them again. |
+| After WebDAV has replaced a directory, `put` warns and skips the displaced files. | Settled by reading, and no bug. The files are unchanged locally and removed in the bucket, for which `put` is documented to list them in `skipped`. Their versions stay restorable. Storing them again [undid the replacement](../bugs/put-displaces-save-through-temporary-file.md). |

@@ -62,8 +62,6 @@ pub struct Commit {
 pub struct CommitOptions {
     /// The ID of the first record. Each further one takes the next index.
     pub id: Option<EditId>,
-    /// The [`super::Version::edit`] of the writes.
-    pub version_edit: Option<EditId>,
     /// If true, a write that lacks its contents holds back the other changes.
     pub is_atomic: bool,
     /// The time of the records, by which the caller can recognize them. The default is the time of each append.
@@ -102,6 +100,17 @@ impl Vault {
         changes: Vec<Change>,
         options: CommitOptions,
     ) -> Result<Commit> {
+        self.commit_changes_with_edits(index, changes.into_iter().map(|change| (change, None)).collect(), options).await
+    }
+
+    /// Like [`Self::commit_changes`]. Each change has the [`super::Version::edit`] of its write.
+    #[doc(hidden)]
+    pub async fn commit_changes_with_edits(
+        &self,
+        index: Vec<Operation>,
+        changes: Vec<(Change, Option<EditId>)>,
+        options: CommitOptions,
+    ) -> Result<Commit> {
         let commit = self.commit_edit(index, changes, options).await?;
         if commit.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Applied { .. })) {
             self.store_snapshot_if_due().await;
@@ -109,14 +118,15 @@ impl Vault {
         Ok(commit)
     }
 
-    /// Like [`Self::commit_changes`], but stores no snapshot.
+    /// Like [`Self::commit_changes_with_edits`], but stores no snapshot.
     pub(super) async fn commit_edit(
         &self,
         mut index: Vec<Operation>,
-        changes: Vec<Change>,
+        changes: Vec<(Change, Option<EditId>)>,
         options: CommitOptions,
     ) -> Result<Commit> {
-        let CommitOptions { mut id, version_edit: edit, is_atomic, time } = options;
+        let CommitOptions { mut id, is_atomic, time } = options;
+        let (changes, edits): (Vec<_>, Vec<_>) = changes.into_iter().unzip();
         let uploaded = locate_uploaded_chunks(&index);
         self.check_reused_packs(&uploaded, &changes).await;
         let mut commit = Commit { outcomes: vec![Outcome::ContentMissing; changes.len()], ..Commit::default() };
@@ -125,8 +135,9 @@ impl Vault {
             let change_count = changes.len().min(MAX_RECORD_CHANGES);
             let mut batch: Vec<(usize, Operation)> = {
                 let catalog = &self.0.state.read().catalog;
-                let to_operation =
-                    |(index, change): (usize, Change)| Some((index, change.into_operation(catalog, &uploaded, edit)?));
+                let to_operation = |(index, change): (usize, Change)| {
+                    Some((index, change.into_operation(catalog, &uploaded, edits[index])?))
+                };
                 changes.by_ref().take(MAX_RECORD_CHANGES).filter_map(to_operation).collect()
             };
             if is_atomic && batch.len() < change_count {

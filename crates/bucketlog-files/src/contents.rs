@@ -249,8 +249,8 @@ impl Vault {
         resolved_size: Option<u64>,
     ) -> Result<Commit> {
         let Some(resolved_size) = resolved_size else {
-            let options = CommitOptions { id: Some(id), version_edit, is_atomic: true, time: None };
-            return self.commit_edit(index, vec![change], options).await;
+            let options = CommitOptions { id: Some(id), is_atomic: true, time: None };
+            return self.commit_edit(index, vec![(change, version_edit)], options).await;
         };
         // Of two concurrent records, the second would have no effect.
         let _guard = timeout(APPEND_DRAIN_TIMEOUT, self.0.shared_edit_lock.lock()).await;

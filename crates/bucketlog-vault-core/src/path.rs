@@ -129,6 +129,12 @@ impl VaultPath {
         self.parent().unwrap_or_default().join_unchecked(&[&stem[..length], &suffix].concat())
     }
 
+    /// Returns true if a conflict copy may have a shortened stem, and so be taken for that of another path.
+    pub fn has_ambiguous_conflict_paths(&self) -> bool {
+        // The shortening of another name drops up to 3 more bytes of a character.
+        self.name_bytes().len() + " (conflict 18446744073709551615)".len() + 3 >= MAX_NAME_BYTES
+    }
+
     fn join_unchecked(&self, name: &[u8]) -> Self {
         Self(if self.is_root() { name.to_vec() } else { [&self.0[..], b"/", name].concat() })
     }

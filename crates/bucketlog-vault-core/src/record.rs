@@ -95,6 +95,18 @@ pub struct EditId {
 }
 
 impl EditId {
+    /// The `index` of a write whose local file may be another one than that of its base. No editor reaches it.
+    const SUBSTITUTION_INDEX: u64 = u64::MAX;
+
+    /// Returns the ID of a write that may have given the path of its base to another file. `editor` must be used only once.
+    pub fn for_substitution(editor: u64) -> Self {
+        Self { editor, index: Self::SUBSTITUTION_INDEX }
+    }
+
+    pub fn is_substitution(self) -> bool {
+        self.index == Self::SUBSTITUTION_INDEX
+    }
+
     /// Returns the ID under which replay knows this edit of `signer`, so that no other key can claim it.
     pub fn bind_signer(self, signer: &PublicKey) -> Self {
         let hash = hash_tagged("bucketlog/editor/3", &(signer, self.editor));

@@ -5,12 +5,17 @@
 
 use std::collections::BTreeMap;
 
-use super::resolution::{UNKNOWN_REMOVAL, UNKNOWN_VERSION};
+use futures::stream::{self, StreamExt, TryStreamExt};
+
+use super::resolution::{REFUSED_REMOVAL, UNKNOWN_REMOVAL, UNKNOWN_VERSION, create_removal};
 use crate::catalog::{Overwrite, PathRemoval};
 use crate::error::{FileError, Result};
 use crate::log::read_entry;
-use crate::queue::{EditorState, ShareScope};
+use crate::queue::{EditorState, QueuedEdit, ShareScope};
 use crate::{Author, Presence, Timestamp, Vault, VaultPath};
+
+/// The most entries that are read at once for their authors.
+const ENTRY_READ_CONCURRENCY: usize = 32;
 
 /// The user who has appended an entry of a shared folder.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,10 +32,10 @@ impl Vault {
     pub(super) async fn is_possible_departure(&self, state: &EditorState, removal: &PathRemoval) -> Result<bool> {
         let scope = self.0.get_queue()?.scope.as_ref();
         let Some(scope) = scope.filter(|scope| Some(scope.id) == removal.location.share) else { return Ok(false) };
-        self.refresh_history().await?;
-        if removal.number == UNKNOWN_REMOVAL && self.get_item(&removal.root).is_none() {
-            return Ok(true);
+        if [UNKNOWN_REMOVAL, REFUSED_REMOVAL].contains(&removal.number) {
+            return Ok(removal.number == UNKNOWN_REMOVAL);
         }
+        self.refresh_history().await?;
         let (mut numbers, restoration) = {
             let catalog = &self.0.state.read().catalog;
             let numbers = [&state.location.path, &removal.root].map(|path| catalog.list_removals(path, removal.number));
@@ -54,27 +59,54 @@ impl Vault {
 
     /// Returns true if the user may have taken the file of `state` out of this shared folder, and given its path to another.
     pub(super) async fn is_possible_substitution(&self, state: &EditorState) -> Result<bool> {
-        let (scope, start) =
-            (self.0.get_queue()?.scope.as_ref(), state.own_location.as_ref().unwrap_or(&state.location));
+        let (scope, start) = (self.0.get_queue()?.scope.as_ref(), state.get_own_location());
         let is_stored = |scope: &&ShareScope| start.share == Some(scope.id) && start.presence == Presence::Stored;
         let Some(scope) = scope.filter(is_stored) else { return Ok(false) };
         self.refresh_history().await?;
         let mut file = self.0.state.read().catalog.list_file_versions(start);
         let overwrites = &mut file.overwrites;
         let get_device = |overwrite: &Overwrite| overwrite.writer.map(|(device, _)| device);
-        // One entry of each device shows its user.
-        for (device, number) in BTreeMap::from_iter(overwrites.iter().map(|item| (get_device(item), item.number))) {
-            if self.fetch_entry_user(number, scope.is_own).await? == EntryUser::Other {
-                overwrites.retain(|overwrite| get_device(overwrite) != device);
-            }
-        }
+        // One entry of each known device shows its user.
+        let get_writer = |overwrite: &Overwrite| get_device(overwrite).ok_or(overwrite.number);
+        let numbers = BTreeMap::from_iter(overwrites.iter().map(|item| (get_writer(item), item.number)));
+        let fetch_user = |(writer, number)| async move {
+            self.fetch_entry_user(number, scope.is_own).await.map(|user| (writer, user))
+        };
+        let users = stream::iter(numbers).map(fetch_user).buffer_unordered(ENTRY_READ_CONCURRENCY);
+        let users: BTreeMap<_, _> = users.boxed().try_collect().await?;
+        overwrites.retain(|overwrite| users[&get_writer(overwrite)] != EntryUser::Other);
         if overwrites.is_empty() {
             return Ok(false);
+        } else if overwrites.iter().any(|overwrite| overwrite.is_possible_substitution) {
+            return Ok(true);
         }
         let report_closure =
             || FileError::InvalidInput(format!("the namespace of the shared folder {} is closed", scope.path));
         let namespace = scope.namespace.upgrade().ok_or_else(report_closure)?;
         namespace.has_possible_copy(scope.id, &file).await
+    }
+
+    /// Stores whether the flush of `edit` has found a possible departure from this shared folder, because a rollback may drop
+    /// the records that show it. The stored location stays, so that a later flush can still follow this device's move.
+    pub(super) async fn record_refusal(&self, edit: &QueuedEdit, is_refused: bool) -> Result<()> {
+        let (queue, mut edit) = (self.0.get_queue()?, edit.clone());
+        while let Some(share) = self.0.get_share() {
+            queue.update_state(&mut edit).await?;
+            let Some(mut state) = edit.state.clone().filter(|state| state.location.share == Some(share)) else { break };
+            match (state.removal.as_ref().map(|removal| removal.number), is_refused) {
+                (Some(REFUSED_REMOVAL), false) => state.removal = None,
+                (number, true) if number.is_none() || state.anchor.is_none() => {
+                    state.removal.get_or_insert_with(|| create_removal(&state.location, REFUSED_REMOVAL));
+                    let find_anchor = || self.0.state.read().catalog.find_anchor(&state.location);
+                    state.anchor.get_or_insert_with(|| (self.0.bucket, find_anchor()));
+                }
+                _ => break,
+            }
+            if queue.store_state(edit.id.editor, &mut state).await? {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Returns true if the record `number`, or a later one, is dated before `time`. It needs the history.

@@ -254,11 +254,13 @@ impl Vault {
             Some(removal) => self.is_possible_departure(&state, removal).boxed().await?,
             None => false,
         };
-        if has_left || base.is_none() && self.is_possible_substitution(&state).boxed().await? {
+        let is_refused = has_left || base.is_none() && self.is_possible_substitution(&state).boxed().await?;
+        self.record_refusal(edit, is_refused).boxed().await?;
+        if is_refused {
             let path = self.0.to_outer_path(path);
             return Err(FileError::InvalidInput(format!(
-                "one of your devices may have moved {path} out of its shared folder, or removed it, so its edit is not saved \
-                 for the members; copy the edit's contents to another file, and discard it"
+                "one of your devices may have moved {path} out of its shared folder, or removed or replaced it, so its \
+                 edit is not saved for the members; copy the edit's contents to another file, and discard it"
             )));
         }
         let write = FileWrite { path, base, id: edit.id, is_document: true, modified: edit.modified, resolved_size };
@@ -363,7 +365,7 @@ impl Vault {
     }
 
     async fn remove_version(&self, path: &VaultPath, base: u64, id: Option<EditId>) -> Result<()> {
-        let changes = vec![Change::Remove { path: path.clone(), base }];
+        let changes = vec![(Change::Remove { path: path.clone(), base }, None)];
         let options = CommitOptions { id, ..CommitOptions::default() };
         let version = self.commit_edit(Vec::new(), changes, options).await?.outcomes.remove(0).into_result()?;
         // The base was outdated, possibly by this editor, so the caller repeats the attempt.

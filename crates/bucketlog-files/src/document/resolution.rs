@@ -16,8 +16,10 @@ use crate::{
 
 /// The [`Location::version`] of a new file in a shared folder whose catalog the editor's process lacks.
 pub(super) const UNKNOWN_VERSION: u64 = u64::MAX;
-/// The [`PathRemoval::number`] of a shared file that is absent after a rollback. No record shows where it has gone.
+/// The [`PathRemoval::number`] of a shared file whose departure a rollback may hide. No record can show its return.
 pub(super) const UNKNOWN_REMOVAL: u64 = 0;
+/// The [`PathRemoval::number`] of a stored state whose last flush has found a possible departure. No record has it.
+pub(super) const REFUSED_REMOVAL: u64 = u64::MAX;
 /// An attachment may lack this many imports of its folder.
 const MAX_UNRECORDED_IMPORTS: u32 = 16;
 
@@ -123,6 +125,16 @@ impl Shared {
         is_earlier_edit(version, edit).then_some(version.number)
     }
 
+    /// Returns true if an import may have dropped the version of `state`. Without the history, it may err towards true.
+    fn is_rolled_back(&self, catalog: &Catalog, state: &EditorState) -> bool {
+        let is_replaced = |(bucket, _): &&(BucketId, _)| *bucket != self.bucket;
+        state
+            .anchor
+            .as_ref()
+            .filter(is_replaced)
+            .is_some_and(|(_, anchor)| *anchor != catalog.find_anchor(&state.location))
+    }
+
     fn has_verified_catalog(&self) -> bool {
         self.has_catalog.load(Ordering::Relaxed) && !self.is_unverified.load(Ordering::Relaxed)
     }
@@ -130,10 +142,29 @@ impl Shared {
     fn resolve_state(&self, edit: &QueuedEdit, moves: &[Move], is_fresh: bool) -> Resolution {
         let replica = &*self.state.read();
         let Resolution { mut state, is_exact } = self.follow_state(replica, edit, moves, is_fresh);
+        if edit.state.as_ref().is_some_and(|stored| self.may_have_lost_departure(stored, &state, moves)) {
+            state.removal = Some(create_removal(&state.location, UNKNOWN_REMOVAL));
+        }
         if state.anchor.is_none() || edit.state.as_ref().is_none_or(|stored| stored.location != state.location) {
             state.anchor = self.find_anchor(&replica.catalog, &state.location);
         }
         Resolution { state, is_exact }
+    }
+
+    /// Returns true if the file of `stored` had left this shared folder, or was leaving it, in a log that an import has
+    /// replaced. `resolved` is the result of this log, which may lack that record.
+    fn may_have_lost_departure(&self, stored: &EditorState, resolved: &EditorState, moves: &[Move]) -> bool {
+        let share = self.get_share();
+        if share.is_none() || [stored.location.share, resolved.location.share] != [share; 2] {
+            return false;
+        }
+        let is_replaced = stored.anchor.as_ref().is_some_and(|(bucket, _)| *bucket != self.bucket);
+        match stored.removal.as_ref().map(|removal| removal.number) {
+            Some(REFUSED_REMOVAL) => is_replaced,
+            // The editor's later write has ended any other removal.
+            Some(number) if resolved.removal.is_some() => is_replaced || number == UNKNOWN_REMOVAL,
+            _ => is_replaced && moves.iter().any(|item| apply_move(item, &stored.location).is_some()),
+        }
     }
 
     fn follow_state(&self, replica: &Replica, edit: &QueuedEdit, moves: &[Move], is_fresh: bool) -> Resolution {
@@ -158,17 +189,22 @@ impl Shared {
         }
         // Another process has seen more entries, or an import has rolled them back.
         let is_exact = has_history && (is_fresh || state.location.version <= last_number);
-        let is_rolled_back = |(bucket, anchor): &(BucketId, Option<Anchor>)| {
-            *bucket != self.bucket && *anchor != catalog.find_anchor(&state.location)
-        };
         // This log may have another file at that version, whose renames and shares do not apply to the editor's.
-        if has_history && state.anchor.as_ref().is_some_and(is_rolled_back) {
+        if has_history && self.is_rolled_back(catalog, &state) {
             // In a folder, each removal and overwrite since the editor was opened may still be its file's departure.
             if state.location.share.is_some() {
                 let versions = state.location.path.list_ancestors().flat_map(|path| catalog.get_versions(&path));
-                let earlier = versions.filter(|version| version.time < state.open_time).map(|version| version.number);
+                // An editor that was opened offline has a version from long before.
+                let anchor =
+                    state.anchor.as_ref().and_then(|(_, anchor)| anchor.as_ref().filter(|_| state.base.is_some()));
+                let start_time = anchor.map_or(state.open_time, |anchor| anchor.get_modified().min(state.open_time));
+                let earlier = versions.filter(|version| version.time <= start_time).map(|version| version.number);
                 let location = Location { version: earlier.max().unwrap_or(0), ..state.location.clone() };
-                let is_absent = state.base.is_some() && catalog.get_current(&location.path).is_none();
+                // A file that the path has got since then may be unrelated.
+                let summaries = catalog.list_summaries(&location.path);
+                let first_index = summaries.iter().rposition(|summary| summary.number <= location.version);
+                let is_absent = state.base.is_some()
+                    && first_index.is_none_or(|index| summaries[index..].iter().any(|summary| summary.node.is_none()));
                 let (root, number) =
                     (location.path.clone(), if is_absent { UNKNOWN_REMOVAL } else { location.version + 1 });
                 state.own_location = Some(location.clone());
@@ -242,6 +278,10 @@ impl<'a> Resolver<'a> {
             );
             return Some(state);
         }
+        // After a rollback, an unrelated file may have the same path and version number.
+        if state.location.share.is_some() && self.shared.is_rolled_back(catalog, &state) {
+            return None;
+        }
         let Location { version, presence, .. } = state.location;
         let is_last = version.saturating_add(1) == self.replica.log_size.max(1)
             && (presence != Presence::Stored || current.is_some());
@@ -257,6 +297,9 @@ impl<'a> Resolver<'a> {
             let (source, mut state) = (&item.source, state.clone());
             self.follow_events(&mut state, source.version);
             let destination = apply_move(item, &state.location)?;
+            if destination.share.is_some() && self.has_possible_substitution(&state) {
+                return None;
+            }
             let removed = if state.location.presence == Presence::Stored { &state.location.path } else { &source.path };
             let number =
                 self.list_summaries(removed).into_iter().find(|summary| summary.number > source.version)?.number;
@@ -305,8 +348,14 @@ impl<'a> Resolver<'a> {
             }
             // A new file follows a missing ancestor from its creation on, unless it has moved before.
             let creation = self.find_ancestor_creation(&state.location, end, is_own);
-            let (mut location, removal) =
-                self.replica.catalog.trace_path(&state.location, creation.unwrap_or(end), is_own);
+            let trace_path = |may_enter_share: bool| {
+                let is_entered = |share: &Share| may_enter_share && is_own(share);
+                self.replica.catalog.trace_path(&state.location, creation.unwrap_or(end), is_entered)
+            };
+            let (mut location, mut removal) = trace_path(true);
+            if location.share != own_share && self.has_possible_substitution(state) {
+                (location, removal) = trace_path(false);
+            }
             state.removal = removal.filter(|_| own_share.is_some()).or(state.removal.take());
             if let Some(number) = creation.filter(|_| location == state.location) {
                 location.version = number;
@@ -314,10 +363,16 @@ impl<'a> Resolver<'a> {
             let previous = std::mem::replace(&mut state.location, location);
             if previous == state.location {
                 break;
-            } else if own_share.is_some() && state.own_location.as_ref().is_none_or(|own| own.share != own_share) {
+            } else if state.own_location.as_ref().is_none_or(|own| own.share != own_share) {
                 state.own_location = Some(previous);
             }
         }
+    }
+
+    /// Returns true if another file may have taken the path of the editor's. The editor then follows it into no shared folder.
+    fn has_possible_substitution(&self, state: &EditorState) -> bool {
+        let overwrites = self.replica.catalog.list_file_versions(state.get_own_location()).overwrites;
+        overwrites.iter().any(|overwrite| overwrite.is_possible_substitution)
     }
 
     /// Returns the first sequence number after that of a new file's `location`, up to `end`, that created one of its missing
@@ -419,6 +474,10 @@ impl<'a> Resolver<'a> {
             .filter(|number| numbers.contains(number))
             .any(|number| versions.iter().find(|version| version.number == number).is_none_or(is_own_version))
     }
+}
+
+pub(super) fn create_removal(location: &Location, number: u64) -> PathRemoval {
+    PathRemoval { location: location.clone(), root: location.path.clone(), number }
 }
 
 /// `commit` has written the contents `content_id` at the editor's path, or removed the file.

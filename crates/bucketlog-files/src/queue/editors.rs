@@ -27,7 +27,7 @@ pub(crate) struct EditorState {
     pub location: Location,
     /// The bucket in whose log `location` was found, and its anchor there. An import may have rolled that version back.
     pub anchor: Option<(BucketId, Option<Anchor>)>,
-    /// In a shared folder, where the editor last had its file, if `location` has followed later records.
+    /// Where the editor last had its file, if `location` has followed later records. It counts only in the same bucket.
     pub own_location: Option<Location>,
     /// The contents that the editor opened or saved last.
     pub base: Option<ContentId>,
@@ -44,8 +44,15 @@ pub(crate) struct EditorState {
     /// When the editor, or its first predecessor, was opened. It stands in for an unknown [`Location::version`].
     pub open_time: Timestamp,
     /// Another editor's removal of the file from a shared folder, which may be the second step of a move. The editor's
-    /// next write resets it.
+    /// next write resets it. After an import, it counts as a move.
     pub removal: Option<PathRemoval>,
+}
+
+impl EditorState {
+    /// Returns where the editor last had its file in the bucket of `location`.
+    pub fn get_own_location(&self) -> &Location {
+        self.own_location.as_ref().filter(|own| own.share == self.location.share).unwrap_or(&self.location)
+    }
 }
 
 /// This device's rename of a tree into another bucket, which no log links. It counts once its record has removed the source.

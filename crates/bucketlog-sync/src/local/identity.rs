@@ -91,6 +91,20 @@ pub(crate) fn read_change_time(path: &Path) -> Option<Timestamp> {
     TYPES_WITH_CHANGE_TIMES.contains(&file_system).then(|| Fingerprint::new(&metadata).changed)
 }
 
+/// Returns true if `path` is provably the item that had the number `inode` at its change time `changed`.
+///
+/// A new item may reuse the number, so a file system without birth times proves nothing.
+pub(crate) fn has_identity(path: &Path, (inode, changed): (u64, Timestamp)) -> bool {
+    let Ok(metadata) = path.symlink_metadata() else { return false };
+    let has_inode = Fingerprint::new(&metadata).inode == inode;
+    #[cfg(test)]
+    if let Some(machine) = simulation::get_machine() {
+        return has_inode && !machine.lacks_directory_ids;
+    }
+    let created = metadata.created().ok().map(Timestamp::from_system_time);
+    has_inode && created.is_some_and(|time| time.seconds > 0 && time <= changed)
+}
+
 /// Identifies a directory across renames and mounts. A field is `None` if the file system does not store it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DirectoryId {

@@ -33,7 +33,8 @@ pub(super) use self::displace::{
     Displacer, Replacement, begin_replacements, is_installed, replace_file, undo_displacement,
 };
 pub(super) use self::identity::{
-    DirectoryId, Fingerprint, correct_case, is_alias, is_same_time, is_within_resolution, read_change_time, read_clock,
+    DirectoryId, Fingerprint, correct_case, has_identity, is_alias, is_same_time, is_within_resolution,
+    read_change_time, read_clock,
 };
 pub(super) use self::ignore::{
     IGNORE_FILE_NAME, IgnoreRules, MAX_IGNORE_FILE_BYTES, MAX_SAVE_TIME, is_ignore_file_name, load_ignore_file,

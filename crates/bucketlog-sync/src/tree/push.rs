@@ -8,10 +8,11 @@ use bucketlog_files::internal::{
     Change, Commit, CommitOptions, MAX_ATTEMPTS, MAX_RECORD_CHANGES, Outcome, Result, Upload, add_pack_overhead,
     fetch_free_bytes,
 };
-use bucketlog_files::{Conflict, FileError, Node, NodeSummary, VaultPath};
+use bucketlog_files::{Conflict, Content, FileError, Node, NodeSummary, VaultPath};
+use bucketlog_proof::random::generate_u64;
 use bucketlog_vault_core::catalog::Catalog;
 use bucketlog_vault_core::envelope::PACK_BYTES;
-use bucketlog_vault_core::record::Operation;
+use bucketlog_vault_core::record::{EditId, Operation};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Command;
@@ -21,7 +22,7 @@ use super::plan::{Plan, PlannedUpload};
 use super::read::ReadMode;
 use super::renames::may_rename_directory;
 use super::synced::{Base, Intent, Update};
-use crate::local::{Fingerprint, is_alias};
+use crate::local::{Fingerprint, has_identity, is_alias};
 use crate::vault::Shared;
 use crate::{SkipReason, Vault};
 
@@ -195,9 +196,10 @@ impl Pass {
         }
         let list_changes = |trees: &mut Trees, shared: &Shared| {
             let changes = trees.set_intents(shared, plan);
-            (trees.list_renames(shared, &changes), changes)
+            let edits = Vec::from_iter(changes.iter().map(|change| trees.create_substitution_id(change)));
+            (trees.list_renames(shared, &changes), changes, edits)
         };
-        let (renames, changes) = self.run_step(list_changes).await;
+        let (renames, changes, edits) = self.run_step(list_changes).await;
         index.extend(renames);
         let root = self.trees.lock().state.tree.compared_root.clone();
         let mut id = self.vault.lock_next_edit(&root).await;
@@ -216,7 +218,8 @@ impl Pass {
             trees.state.save()
         })
         .await?;
-        let commit = self.vault.commit_changes(index, changes.clone(), options).await?;
+        let commit =
+            self.vault.commit_changes_with_edits(index, changes.iter().cloned().zip(edits).collect(), options).await?;
         self.trees.lock().state.tree.add_update(Update::PendingCommit(*id, None));
         Ok((changes, commit))
     }
@@ -325,6 +328,17 @@ impl Trees {
         }
         changes.extend(writes);
         changes
+    }
+
+    /// Returns an edit ID if `change` writes another local file than that of its base, which may then have moved anywhere. It
+    /// keeps the edits of that file's open documents from the members of a shared folder.
+    fn create_substitution_id(&self, change: &Change) -> Option<EditId> {
+        let Change::Write { path, .. } = change else { return None };
+        let base = self.state.tree.get_base(path).filter(|base| base.content_id != Content::Directory.compute_id())?;
+        let is_same_file =
+            base.local_identity.is_some_and(|identity| has_identity(&self.local.mapping.to_local(path), identity));
+        // With an edit ID, replay could remove another path's conflict copy. Editors distrust each write of such a path.
+        (!is_same_file && !path.has_ambiguous_conflict_paths()).then(|| EditId::for_substitution(generate_u64()))
     }
 
     /// Lists the removals of the conflict copies that hold the bases of the edits in `commit`. Without them, two

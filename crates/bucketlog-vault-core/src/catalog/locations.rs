@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::BucketId;
 
 use super::{Catalog, ContentId, NodeSummary, Share, VersionState};
-use crate::{Content, VaultPath};
+use crate::{Content, Timestamp, VaultPath};
 
 /// A file or directory at one point of one bucket's log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,6 +49,13 @@ pub struct PathRemoval {
 pub struct Anchor {
     path: VaultPath,
     node: NodeSummary,
+}
+
+impl Anchor {
+    /// Returns the version's modification time.
+    pub fn get_modified(&self) -> Timestamp {
+        self.node.modified
+    }
 }
 
 impl Catalog {

@@ -1,9 +1,11 @@
-//! Detects a possible move out of a shared folder whose source path has got a new file. `sync` stores that as a write in
-//! one log and an unrelated new file in the other. An unrelated file may match too, so a match never identifies a file.
+//! Detects a possible *substitution*: a file has moved, and its path has got a new one. `sync` and `put` store that as a
+//! write with [`EditId::for_substitution`]. Release 0.4 does not, so only a copy in another bucket shows its move.
+//! A save through a temporary file or an unrelated copy may match too, so a match never identifies a file.
 
 use std::collections::HashMap;
 
 use super::{Catalog, ContentId, Location, Presence, Version};
+use crate::record::EditId;
 use crate::{Timestamp, VaultPath};
 
 /// The file system through which `sync` moves a file may round its time by this much.
@@ -11,7 +13,7 @@ const MAX_ROUNDING_SECONDS: u64 = 2;
 /// The records of one `sync` in two buckets are taken to be at most this far apart.
 const MAX_SYNC_SECONDS: u64 = 600;
 
-/// The versions that one file of a shared folder has had under all of its paths.
+/// The versions that one file has had under all of its paths.
 #[derive(Default)]
 pub struct FileVersions {
     /// The number and the modification time of each.
@@ -24,6 +26,8 @@ pub struct Overwrite {
     pub number: u64,
     /// The [`Version::device`] and [`Version::time`], unless a compaction has dropped them.
     pub writer: Option<(u64, Timestamp)>,
+    /// True if the write has the edit ID of a substitution, or the catalog cannot show that it has not.
+    pub is_possible_substitution: bool,
     path: VaultPath,
     replaced_writer: Option<(u64, Timestamp)>,
 }
@@ -41,16 +45,21 @@ impl Catalog {
             for (number, node) in &nodes {
                 file.by_contents.entry(node.content_id).or_default().push((*number, node.modified));
             }
-            let find_writer = |number: u64| {
+            let find_version = |number: u64| {
                 let versions = self.get_versions(path);
-                let index = versions.binary_search_by_key(&number, |version| version.number).ok()?;
-                Some((versions[index].device, versions[index].time))
+                let earlier = &versions[..versions.partition_point(|version| version.number <= number)];
+                earlier.last().filter(|version| version.number == number)
+            };
+            let find_writer = |number: u64| find_version(number).map(|version| (version.device, version.time));
+            let is_substitution = |version: &Version| {
+                version.edit.map_or_else(|| path.has_ambiguous_conflict_paths(), EditId::is_substitution)
             };
             let pairs =
                 nodes.windows(2).filter(|pair| pair[1].0 > *version && pair[0].1.content_id != pair[1].1.content_id);
             file.overwrites.extend(pairs.map(|pair| Overwrite {
                 number: pair[1].0,
                 writer: find_writer(pair[1].0),
+                is_possible_substitution: find_version(pair[1].0).is_none_or(is_substitution),
                 path: path.clone(),
                 replaced_writer: find_writer(pair[0].0),
             }));

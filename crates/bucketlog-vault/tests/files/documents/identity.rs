@@ -990,6 +990,80 @@ async fn edit_fails_after_a_rollback_if_its_shared_folder_has_no_file_at_its_pat
 }
 
 #[tokio::test]
+async fn edit_fails_after_a_rollback_although_a_member_has_reused_its_path() {
+    for (is_rename_dropped, is_opened_late) in itertools::iproduct!([true, false], [true, false]) {
+        let (owner, [laptop, _], member) = create_devices().await;
+        laptop.write_text(if is_rename_dropped { "trip/other" } else { "trip/note" }, "first").await;
+        let attachment = laptop.share_with("trip", &member, "trip").await;
+        let archive = owner.network.read_entries(&attachment);
+        if is_rename_dropped {
+            laptop.rename_path("trip/other", "trip/note").await;
+        }
+        laptop.write_text("trip/note", "second").await;
+        let mut document = open_document(&laptop, "trip/note").await;
+        owner.network.import_entries(&attachment, archive);
+        if !is_rename_dropped {
+            member.rename_path("trip/note", "trip/other").await;
+        }
+        let phone = owner.open_device().await;
+        phone.rename_path("trip/other", "note").await;
+        member.write_text("trip/note", "unrelated").await;
+        if is_opened_late {
+            document = laptop.open_document(&parse_path("trip/note")).await.unwrap();
+            assert_eq!(document.contents().unwrap(), "second");
+        }
+        let laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+        assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+    }
+}
+
+#[tokio::test]
+async fn edit_fails_after_a_rollback_of_its_files_departure() {
+    for (case, is_save_dropped) in itertools::iproduct!(["move", "own move", "substitution"], [true, false]) {
+        let (owner, [laptop, phone], member, mut document) = open_shared_note().await;
+        let attachment = laptop.find_attachment(&parse_path("trip")).unwrap();
+        let mut archive = owner.network.read_entries(&attachment);
+        save_text(&laptop, &mut document, "second").await;
+        if !is_save_dropped {
+            archive = owner.network.read_entries(&attachment);
+        }
+        match case {
+            "move" => _ = phone.rename_path("trip/note", "note").await,
+            "own move" => _ = laptop.rename_path("trip/note", "note").await,
+            _ => substitute_note(&phone, "mv trip/note ../outside", async {}).await,
+        }
+        if case != "own move" {
+            assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+        }
+        owner.network.import_entries(&attachment, archive);
+        let laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+        let phone = owner.open_device().await;
+        assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+        // Neither a member's removal nor a second editor ends the refusal.
+        member.remove_tree(&parse_path("trip/note")).await.unwrap();
+        assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+        assert_edit_refused([&laptop, &phone], &mut open_document(&laptop, "trip/note").await, "trip/note").await;
+        laptop.discard_queued_edits(&parse_path("trip/note")).await.unwrap();
+        save_text(&laptop, &mut open_document(&laptop, "trip/note").await, "new").await;
+        assert_eq!(member.read_files().await, ["trip/note=new"]);
+    }
+}
+
+#[tokio::test]
+async fn refusal_that_a_move_back_has_ended_does_not_return_after_an_import() {
+    let (owner, [laptop, phone], member, mut document) = open_shared_note().await;
+    let attachment = laptop.find_attachment(&parse_path("trip")).unwrap();
+    phone.rename_path("trip/note", "note").await;
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+    phone.rename_path("note", "trip/note").await;
+    flush_all(&laptop).await;
+    owner.network.import_entries(&attachment, owner.network.read_entries(&attachment));
+    let laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+    save_text(&laptop, &mut document, "third").await;
+    assert_eq!(member.read_files().await, ["trip/note=third"]);
+}
+
+#[tokio::test]
 async fn edit_in_a_replaced_directory_enters_no_share_of_its_replacement() {
     let (_, [laptop, phone], member) = create_devices().await;
     let destination_version = Some(phone.write_text("project/note", "private").await);
@@ -1035,15 +1109,98 @@ async fn edit_of_a_substituted_file_fails_after_an_autosave_or_a_members_change(
     }
 }
 
-/// An expected failure. The logs equal those of an edit of the shared note and an unrelated new file.
 #[tokio::test]
-#[should_panic(expected = "the member reads the edit")]
 async fn edit_fails_after_sync_has_found_its_file_renamed_changed_and_substituted() {
-    let (_, [laptop, phone], member, mut document) = open_shared_note().await;
-    substitute_note(&phone, "mv trip/note diary; printf changed > diary", async {}).await;
-    document.queue_contents("secret").await.unwrap();
-    laptop.flush_queue().await.unwrap();
-    assert_ne!(member.read_text("trip/note", None).await.unwrap(), "secret", "the member reads the edit");
+    let scripts = [
+        "mv trip/note diary; printf changed > diary",
+        "mv trip/note ../outside",
+        // The placeholder may get the note's inode number. The delay exceeds the resolution of birth times.
+        "sleep 0.05; cp trip/note ../outside; rm trip/note",
+    ];
+    for (script, case) in itertools::iproduct!(scripts, ["plain", "autosave", "collect"]) {
+        let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+        let autosave = async {
+            if case == "autosave" {
+                save_text(&laptop, &mut document, "second").await;
+            }
+        };
+        substitute_note(&phone, script, autosave).await;
+        if case == "collect" {
+            member.write_text("trip/note", "member").await;
+            let options = &GarbageOptions { keep_count: Some(0), ..Default::default() };
+            let collect_garbage = |mount: Mount| async move { mount.vault.collect_garbage(options).await };
+            phone.run_in_share(&phone.find_attachment(&parse_path("trip")).unwrap(), collect_garbage).await.unwrap();
+        }
+        assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+    }
+}
+
+#[tokio::test]
+async fn edit_fails_after_put_or_sync_has_substituted_a_file_with_any_name() {
+    for (name, is_put) in itertools::iproduct!(["plan".to_owned(), "n".repeat(250)], [true, false]) {
+        let (_, [laptop, phone], _, _) = open_shared_note().await;
+        let (directory, root, path) = (phone.device.get_path("local"), parse_path("trip"), format!("trip/{name}"));
+        let mut session = NamespaceSyncSession::new(&phone, &directory, &root, false);
+        let mut store_changes = async |script: String| {
+            phone.device.run_script(&script);
+            match is_put {
+                true => _ = phone.run_put(&directory, &root).await.unwrap().into_result().unwrap(),
+                false => _ = session.run_sync().await.unwrap().into_result().unwrap(),
+            }
+        };
+        store_changes(format!("mkdir local; printf plan > local/{name}")).await;
+        let mut document = open_document(&laptop, &path).await;
+        store_changes(format!("mv local/{name} outside; printf placeholder > local/{name}")).await;
+        assert_edit_refused([&laptop, &phone], &mut document, &path).await;
+    }
+}
+
+#[tokio::test]
+async fn edit_of_a_private_file_follows_no_substitute_into_a_shared_folder() {
+    for case in ["share", "rename and share", "move"] {
+        let (_, [laptop, phone], member) = create_devices().await;
+        phone.write_text("trip/note", "private").await;
+        phone.create_directory(&parse_path("club")).await.unwrap();
+        phone.share_with("club", &member, "club").await;
+        let mut document = open_document(&laptop, "trip/note").await;
+        substitute_note(&phone, "mv trip/note ../outside", async {}).await;
+        if case == "rename and share" {
+            phone.rename_path("trip/note", "trip/other").await;
+        }
+        match case {
+            "move" => _ = laptop.rename_path("trip/note", "club/note").await,
+            _ => _ = phone.share_with("trip", &member, "trip").await,
+        }
+        let expected = member.read_files().await;
+        document.queue_contents("secret").await.unwrap();
+        refresh_all(&laptop).await;
+        let result = laptop.flush_queue().await.unwrap().remove(0).result;
+        assert_eq!(member.read_files().await, expected, "{case}");
+        assert_eq!(result.is_ok(), case == "move", "{case}");
+        let path = if case == "rename and share" { "trip/other" } else { "trip/note" };
+        assert_eq!(open_document(&laptop, path).await.contents().unwrap(), "secret", "{case}");
+    }
+}
+
+#[tokio::test]
+async fn substitution_refuses_no_edit_of_another_user_or_of_the_new_file_or_in_the_vault() {
+    for case in ["member", "reopened", "vault"] {
+        let (_, [laptop, phone], member) = create_devices().await;
+        phone.write_text("trip/note", "first").await;
+        if case != "vault" {
+            phone.share_with("trip", &member, "trip").await;
+        }
+        let editor = if case == "member" { &member } else { &laptop };
+        let mut document = open_document(editor, "trip/note").await;
+        substitute_note(&phone, "mv trip/note ../outside", async {}).await;
+        if case == "reopened" {
+            document = open_document(editor, "trip/note").await;
+            phone.write_text("trip/note", "placeholder of the phone").await;
+        }
+        save_text(editor, &mut document, "second").await;
+        let files = phone.read_files().await;
+        assert!(files.len() == 2 && files[0] == "trip/note=second" && files[1].contains("=placeholder"), "{files:?}");
+    }
 }
 
 #[tokio::test]
