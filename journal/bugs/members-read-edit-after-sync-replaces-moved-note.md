@@ -25,7 +25,7 @@ It also took the source of a move into the folder for a copy. The editor's state
 | Save the edit in the vault | The document would leave its folder after an ordinary conflict, and its later edits would miss the members without an error. |
 
 **Cost.** A save through a temporary file leaves the same directory as a move and a new file, so a document's edit that conflicts with it in a shared folder now fails instead of causing a conflict copy. Nothing is lost, and a document that is opened again is unaffected.
-That applies to every write from a file system without birth times. It also applies to each overwrite of a name of over 220 bytes: there an edit ID could remove the conflict copy of another name, so the write has none.
+That applies to every write from a file system without birth times. It also applies to each overwrite of a name of 220 bytes or more: there an edit ID could remove the conflict copy of another name, so the write has none.
 A marked write takes 16 more bytes, and each changed file one more `statx`. A conflict in a shared folder loads that folder's history, and reads one entry per writing device or compacted version. The search needs the vault and all other folders, and also refuses after a `cp -p` of the note.
 
 **Tests.** In `documents::identity`, each of these failed without its fix:

@@ -10,3 +10,5 @@ Status: open. Rank 4.
 A fix needs a request that another device completes later. That is not built. The sign-out's question now says that the key stays.
 
 **Test.** `check_known_bug_signed_out_device_stays_enrolled` in `check_notes_interactions.py`, an expected failure.
+
+**Rejected.** The next sign-in in the same browser could revoke the earlier key. That would pass the test, but not cover a borrowed computer, where signing out matters.

@@ -18,3 +18,5 @@ The check by the removal's author, and the refusal of ambiguous version numbers,
 | `shares::folder_is_renumbered_only_at_a_path_with_earlier_versions` | A private file's old number must be refused exactly if the folder has had its file at that number. The number in that message must then restore the same text. |
 
 `accepted-history-loss-undoes-rm.py` moved to `fixed/`. It required exit code 0 of `sync`, and now requires 1, the message, and the file on the disk only. Its control still requires 0.
+
+`edit_fails_after_sync_has_found_its_file_renamed_changed_and_substituted` was an expected failure. It keeps its case, has eight more, and now also requires that the edit stays queued and changes no file.

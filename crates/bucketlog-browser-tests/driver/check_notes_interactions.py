@@ -225,6 +225,49 @@ def check_read_only_notebook(app: App, browser: Browser, page: Page) -> None:
             app.cluster.set_online(True)
 
 
+def check_left_read_only_notebook(app: App, browser: Browser, page: Page) -> None:
+    with share_notebook(browser, page, "Handbook", is_read_only=True) as member:
+        # Without an open note of a notebook, nothing else polls the shares.
+        create_note(member, "Own", "text")
+        click_button(member, "Sharing")
+        click_button(member, "Leave")
+        expect(member.locator("#shares li")).to_have_count(0)
+        member.keyboard.press("Escape")
+
+        def is_note_added() -> bool:
+            submit_title(member, "Handbook/Mine")
+            return member.get_by_label("Title of a new note").input_value() == ""
+
+        wait_until("the name is free", is_note_added)
+        expect_state(member, "Handbook/Mine", "Saved")
+
+
+def check_note_that_an_equal_one_replaces(app: App, browser: Browser, page: Page) -> None:
+    create_note(page, "Work/Plan", "agenda")
+    app.cluster.set_online(False)
+    try:
+        app.cluster.get_json("mv", "notes/Work", "notes/Former")
+        app.cluster.run_command("put", "-", "notes/Work/Plan.md", stdin=b"agenda")
+    finally:
+        app.cluster.set_online(True)
+    expect_state(page, "Former/Plan", "Saved")
+    # The app shows the second change only after it has handled the first.
+    app.cluster.run_command("put", "-", "notes/Work/Other.md", stdin=b"other")
+    expect_state(page, "Work/Other", "Saved")
+    page.locator("#text").fill("private")
+    wait_for_saved_text(app, "Work/Plan", "private")
+    assert app.cluster.read_file("notes/Former/Plan.md") == b"agenda"
+
+
+def check_rename_of_the_open_note(app: App, browser: Browser, page: Page) -> None:
+    create_note(page, "Before rename", "one").press("End")
+    app.cluster.get_json("mv", "notes/Before rename.md", "notes/After rename.md")
+    expect(page.locator("#title")).to_have_text("After rename")
+    page.keyboard.type(" two")
+    wait_for_saved_text(app, "After rename", "one two")
+    expect(find_note(page, "Before rename")).to_have_count(0)
+
+
 def check_title_of_a_removed_note(app: App, browser: Browser, page: Page) -> None:
     create_note(page, "Reused", "old text")
     page.locator("#attachment-input").set_input_files({"name": "old.txt", "mimeType": "text/plain", "buffer": b"x"})

@@ -72,7 +72,7 @@ impl Vault {
     ///
     /// If `expected_bytes` exceeds the bucket's free space, it fails before the upload. It cannot read `pieces` again, so it
     /// fails with [`FileError::ConcurrentCollection`] if a collection of unfinished uploads has deleted a part. Unless the
-    /// cause is an outage, a failed call deletes what it has uploaded if less than that is free, and if this key may delete.
+    /// cause is an outage, a failed call deletes what it has uploaded if less than that or `expected_bytes` is free, and if this key may delete.
     pub async fn write_stream(
         &self,
         path: &VaultPath,
@@ -138,9 +138,10 @@ impl Vault {
         };
         // Another device's stream may reuse the packs, so they stay unless the room is needed.
         let claimed_bytes = (claimed.0.lock().len() * PACK_BYTES) as u64;
+        let needed_bytes = expected_bytes.map_or(0, add_pack_overhead).max(claimed_bytes);
         let is_full = result.as_ref().is_err_and(FileError::is_quota_exceeded);
         if is_final
-            && (is_full || fetch_free_bytes(self.clone()).await < claimed_bytes)
+            && (is_full || fetch_free_bytes(self.clone()).await < needed_bytes)
             && let Err(error) = Box::pin(self.delete_stream_packs(claimed, start)).await
         {
             tracing::debug!(%error, "cannot delete the packs of a failed stream");

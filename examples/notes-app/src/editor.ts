@@ -10,7 +10,8 @@ const AUTOSAVE_DELAY_MS = 400;
 const RETRY_DELAY_MS = 2000;
 
 export class Editor {
-  readonly path: string;
+  /** It changes when the note is renamed. */
+  path: string;
   /** An element that several notes share would carry its undo stack from one note into the next. */
   readonly textArea = Object.assign(createElement("textarea"), { id: "text", placeholder: "Loading…" });
   /** The state of the text that is shown, or undefined once the note is removed. */
@@ -18,6 +19,7 @@ export class Editor {
   readonly #session: Session;
   readonly #createsNote: boolean;
   readonly #reportState: () => void;
+  readonly #findRenamedPath: (contentId: string) => Promise<string | undefined>;
   /** It has the version on which the shown text is based. Until it is loaded, the text area has only the typed text. */
   #document: VaultDocument | undefined;
   #loading: Promise<void> | undefined;
@@ -35,11 +37,18 @@ export class Editor {
   #phase: "new" | "open" | "closed" = "new";
 
   /** With `createsNote`, a missing note is created. The editor accepts keystrokes at once, and reads nothing before `open`. */
-  constructor(session: Session, path: string, createsNote: boolean, reportState: () => void) {
+  constructor(
+    session: Session,
+    path: string,
+    createsNote: boolean,
+    reportState: () => void,
+    findRenamedPath: (contentId: string) => Promise<string | undefined>,
+  ) {
     this.#session = session;
     this.path = path;
     this.#createsNote = createsNote;
     this.#reportState = reportState;
+    this.#findRenamedPath = findRenamedPath;
     this.textArea.setAttribute("aria-labelledby", "title");
     this.textArea.ariaBusy = "true";
     this.textArea.oninput = () => this.#recordEdit();
@@ -106,6 +115,23 @@ export class Editor {
       }
       clearTimeout(this.#retryTimer);
       this.#retryTimer = setTimeout(() => void this.refreshNote(), RETRY_DELAY_MS);
+    }
+  }
+
+  /** A document follows its file, which may have left `path` to another one with the same text. Later edits go to that one. */
+  async reopenSavedNote(): Promise<void> {
+    const [previous, path, editCount] = [this.#document, this.path, this.#editCount];
+    if (previous === undefined || this.hasUnstoredText) {
+      return;
+    }
+    const listed = (await this.#session.listDocuments(path)).find((item) => item.path === path);
+    if (listed?.state !== "saved") {
+      return;
+    }
+    const document = await this.#session.openDocument(path);
+    const hasSameText = (await document.getContentId()) === (await previous.getContentId());
+    if (hasSameText && previous === this.#document && path === this.path && editCount === this.#editCount) {
+      this.#document = document;
     }
   }
 
@@ -185,7 +211,13 @@ export class Editor {
     while (!isOutdated()) {
       const listed = (await this.#session.listDocuments(this.path)).find(({ path }) => path === this.path);
       const shownId = await this.#document?.getContentId();
-      if (listed?.contentId === undefined || listed.contentId === shownId) {
+      const renamedPath =
+        listed === undefined && shownId !== undefined ? await this.#findRenamedPath(shownId) : undefined;
+      if (renamedPath !== undefined && !isOutdated()) {
+        this.path = renamedPath;
+        this.#reportState();
+        continue;
+      } else if (listed?.contentId === undefined || listed.contentId === shownId) {
         if (!isOutdated()) {
           this.#setState(listed?.contentId === undefined ? undefined : listed.state);
         }

@@ -10,6 +10,7 @@ import { watchListing } from "./listing.js";
 import { type LockedNotebooks, showConflictNotice, showEndedNotice, watchLockedNotebooks } from "./notices.js";
 import {
   checkNewNotePath,
+  getDirectory,
   getSelectedPath,
   getTitle,
   isInNotebook,
@@ -68,6 +69,11 @@ export function bindNotes(session: Session): void {
   /** It also has the previous editors, until their text is stored. */
   const editors = new Set<Editor>();
   let lastSwitch = Promise.resolve();
+  /** The paths of the last listing that had the open note. */
+  let earlierPaths = new Set<string>();
+  /** The path that the title and the attachments are of. */
+  let shownPath: string | undefined;
+  let notebookKey = "";
 
   const getRestriction = (notePath: string): Restriction | undefined => {
     const hasNote = (path: string): boolean => notePath.startsWith(`${path}/`);
@@ -97,7 +103,29 @@ export function bindNotes(session: Session): void {
   };
   const listPaths = (): string[] => notes.filter(({ contentId }) => contentId !== undefined).map(({ path }) => path);
 
+  /** Only a new note in the same notebook counts, because it has the same readers. */
+  const findRenamedPath = async (contentId: string): Promise<string | undefined> => {
+    const directory = getDirectory(editor?.path ?? "");
+    const siblings = await session.listDocuments(directory).catch(() => []);
+    const matches = siblings.filter(
+      (note) => note.contentId === contentId && getDirectory(note.path) === directory && !earlierPaths.has(note.path),
+    );
+    return matches.length === 1 ? matches[0]?.path : undefined;
+  };
+
+  const showTitle = (): void => {
+    shownPath = editor?.path;
+    getElement("title", HTMLElement).textContent = getTitle(shownPath ?? "");
+    showAttachments(shownPath);
+  };
+
   const showEditorState = (): void => {
+    if (editor !== undefined && editor.path !== shownPath) {
+      history.replaceState(null, "", toFragment(editor.path));
+      getElement("history", HTMLDialogElement).close();
+      earlierPaths = new Set(listPaths());
+      showTitle();
+    }
     if (editor?.state !== undefined) {
       editor.setLocked(getRestriction(editor.path) !== undefined);
       showState(getElement("state", HTMLElement), editor.state, getRestriction(editor.path));
@@ -123,8 +151,8 @@ export function bindNotes(session: Session): void {
       editor?.textArea ?? Object.assign(createElement("textarea"), { id: "text" }),
     );
     getElement("editor", HTMLElement).hidden = editor === undefined;
-    getElement("title", HTMLElement).textContent = getTitle(editor?.path ?? "");
-    showAttachments(editor?.path);
+    earlierPaths = new Set(listPaths());
+    showTitle();
     showEditorState();
     editor?.textArea.focus();
     pollShares();
@@ -160,7 +188,8 @@ export function bindNotes(session: Session): void {
     if (previous?.path === path) {
       return;
     }
-    const next = path === undefined ? undefined : new Editor(session, path, createsNote, showEditorState);
+    const next =
+      path === undefined ? undefined : new Editor(session, path, createsNote, showEditorState, findRenamedPath);
     editor = next;
     previous?.setLocked(true);
     if (next !== undefined) {
@@ -211,8 +240,25 @@ export function bindNotes(session: Session): void {
   });
   void watchListing(session, NOTES_ROOT, (documents) => {
     notes = documents.filter(({ path }) => isNotePath(path));
+    if (notes.some(({ path }) => path === editor?.path)) {
+      earlierPaths = new Set(listPaths());
+    }
+    const previousKey = notebookKey;
+    notebookKey = JSON.stringify([...new Set(notes.map(({ path }) => getDirectory(path)))].sort());
+    if (notebookKey !== previousKey) {
+      pollShares(true);
+    }
     showNotes();
     void editor?.refreshNote();
   });
+  getElement("sharing", HTMLDialogElement).addEventListener("close", () => pollShares(true));
+  // The listing does not change if a file is replaced by an equal one.
+  const reopenAfterChanges = async (): Promise<void> => {
+    for (let status = session.getStatus(); !status.isClosed; status = await session.waitForStatus(status.revision)) {
+      // `refreshNote` shows the errors of a note that cannot be read.
+      await editor?.reopenSavedNote().catch(() => undefined);
+    }
+  };
+  reopenAfterChanges().catch(showError);
   openSelectedNote();
 }

@@ -32,16 +32,18 @@ export function showEndedNotice(endedPaths: readonly string[]): void {
 /**
  * Calls `reportNotebooks` with the last known result, which an offline start needs, and with each new one. The session's
  * status does not have them, so it polls while `isNeeded` returns true. Returns the function that polls at once.
+ * With `hasChanged`, that polls until it has a result, whatever `isNeeded` returns.
  */
 export function watchLockedNotebooks(
   session: Session,
   isNeeded: () => boolean,
   reportNotebooks: (notebooks: LockedNotebooks) => void,
-): () => void {
+): (hasChanged?: boolean) => void {
   const storageKey = `locked-notebooks-${session.getIdentity()}`;
   const stored = JSON.parse(localStorage.getItem(storageKey) ?? "null") as LockedNotebooks | null;
   let locked = stored ?? { endedPaths: [], readOnlyPaths: [] };
   let isPolling = false;
+  let isOutdated = false;
   addSignOutHandler(() => localStorage.removeItem(storageKey));
   queueMicrotask(() => reportNotebooks(locked));
   const updatePaths = async (): Promise<void> => {
@@ -60,21 +62,23 @@ export function watchLockedNotebooks(
       localStorage.setItem(storageKey, JSON.stringify(locked));
     }
   };
-  const pollShares = (): void => {
+  const pollShares = (hasChanged = false): void => {
+    isOutdated ||= hasChanged;
     if (
       !isPolling &&
       !document.hidden &&
       !session.getStatus().isClosed &&
-      (isNeeded() || locked.endedPaths.length > 0)
+      (isOutdated || isNeeded() || locked.endedPaths.length > 0)
     ) {
-      isPolling = true;
+      const wasOutdated = isOutdated;
+      [isPolling, isOutdated] = [true, false];
       // The session reports a lost connection itself.
       void updatePaths()
-        .catch(() => undefined)
+        .catch(() => (isOutdated ||= wasOutdated))
         .finally(() => (isPolling = false));
     }
   };
   setInterval(pollShares, SHARE_POLL_INTERVAL_MS);
-  document.addEventListener("visibilitychange", pollShares);
+  document.addEventListener("visibilitychange", () => pollShares());
   return pollShares;
 }

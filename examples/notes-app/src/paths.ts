@@ -22,6 +22,10 @@ export function getAttachmentPrefix(notePath: string): string {
   return `${directory}${notePath.slice(index + 1)}/`;
 }
 
+export function getDirectory(notePath: string): string {
+  return notePath.slice(0, notePath.lastIndexOf("/"));
+}
+
 export function isNotePath(path: string): boolean {
   return !path.includes(NOTEBOOK_ATTACHMENTS);
 }

@@ -3,7 +3,8 @@
 //! A move out of the folder is a removal there. `sync` may store no copy that shows the move, so each removal counts as one
 //! unless the log proves that another user has appended it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 
@@ -48,13 +49,28 @@ impl Vault {
             && self.fetch_entry_user(number, scope.is_own).await? == EntryUser::Own
         {
             numbers = numbers.split_off(&number);
+        } else if !numbers.is_empty() {
+            // The removal may be a rename whose link is dropped or was never logged, so the file may have had any path since.
+            numbers.extend(self.0.state.read().catalog.list_unlinked_removals(removal.number));
         }
-        for number in numbers {
-            if self.fetch_entry_user(number, scope.is_own).await? != EntryUser::Other {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        self.may_have_own_entry(numbers, scope).await
+    }
+
+    /// Returns true if the file of `state` was renamed in this shared folder, and the user may have taken out the one that got
+    /// its path.
+    pub(super) async fn is_possible_successor_departure(&self, state: &EditorState) -> Result<bool> {
+        let (scope, start) = (self.0.get_queue()?.scope.as_ref(), state.get_own_location());
+        let is_renamed = start.presence == Presence::Stored && start.path != state.location.path;
+        let Some(scope) = scope.filter(|_| is_renamed) else { return Ok(false) };
+        self.refresh_history().await?;
+        let numbers = self.0.state.read().catalog.list_successor_removals(start);
+        self.may_have_own_entry(numbers, scope).await
+    }
+
+    /// Returns false if the log proves that other users have appended all entries `numbers`.
+    async fn may_have_own_entry(&self, numbers: BTreeSet<u64>, scope: &ShareScope) -> Result<bool> {
+        let users = stream::iter(numbers).map(|number| self.fetch_entry_user(number, scope.is_own));
+        users.buffered(ENTRY_READ_CONCURRENCY).boxed().try_any(|user| ready(user != EntryUser::Other)).await
     }
 
     /// Returns true if the user may have taken the file of `state` out of this shared folder, and given its path to another.

@@ -254,7 +254,9 @@ impl Vault {
             Some(removal) => self.is_possible_departure(&state, removal).boxed().await?,
             None => false,
         };
-        let is_refused = has_left || base.is_none() && self.is_possible_substitution(&state).boxed().await?;
+        let is_refused = has_left
+            || self.is_possible_successor_departure(&state).boxed().await?
+            || base.is_none() && self.is_possible_substitution(&state).boxed().await?;
         self.record_refusal(edit, is_refused).boxed().await?;
         if is_refused {
             let path = self.0.to_outer_path(path);

@@ -133,6 +133,7 @@ mod tests {
     use std::cell::Cell;
 
     use futures::FutureExt;
+    use tokio::task::unconstrained;
 
     use super::*;
 
@@ -170,7 +171,10 @@ mod tests {
     async fn consecutive_refusals_take_two_requests_each_and_wait_for_no_keepalive_or_timer() {
         let (confirmation, ledger) = (create_confirmation(), MockLedger::default());
         for count in 1..=8 * 12 {
-            assert_eq!(fetch_required_index(&confirmation, &ledger).now_or_never(), Some(Some(APPLIED_INDEX)));
+            assert_eq!(
+                unconstrained(fetch_required_index(&confirmation, &ledger)).now_or_never(),
+                Some(Some(APPLIED_INDEX))
+            );
             assert_eq!([ledger.query_count.get(), ledger.stream_count.get()], [count; 2]);
         }
     }
@@ -179,7 +183,7 @@ mod tests {
     async fn queries_wait_after_their_burst() {
         let (confirmation, ledger) = (create_confirmation(), MockLedger::default());
         for _ in 0..1000 {
-            fetch_required_index(&confirmation, &ledger).now_or_never();
+            unconstrained(fetch_required_index(&confirmation, &ledger)).now_or_never();
         }
         assert_eq!(ledger.query_count.get(), 1 + 250);
     }

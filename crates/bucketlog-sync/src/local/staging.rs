@@ -48,7 +48,7 @@ pub(crate) struct StagingDirectory {
     /// The staged paths that the stored sync state names. One that is missing counts as renamed.
     pub pending_paths: Vec<PathBuf>,
     item_count: usize,
-    _lock: File,
+    lock: File,
 }
 
 impl StagingDirectory {
@@ -79,7 +79,7 @@ impl StagingDirectory {
         match lock.try_lock() {
             Err(error @ fs::TryLockError::WouldBlock) => Err(error.into()),
             // NFS cannot lock a directory.
-            _ => Ok(Self { path, pending_paths: Vec::new(), item_count: 0, _lock: lock }),
+            _ => Ok(Self { path, pending_paths: Vec::new(), item_count: 0, lock }),
         }
     }
 
@@ -122,6 +122,8 @@ impl Drop for StagingDirectory {
         if let Err(error) = self.remove_files() {
             tracing::debug!(%error, path = %self.path.display(), "cannot remove the staging directory");
         }
+        // A child process shares the descriptor until its `exec`, so closing it may not release the lock.
+        self.lock.unlock().ok();
     }
 }
 
@@ -229,6 +231,16 @@ pub(crate) fn create_chunkless_item(path: &Path, node: &Node) -> io::Result<()> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn dropped_directory_is_unlocked_although_a_child_process_shares_its_descriptor() {
+        let parent = tempfile::tempdir().unwrap();
+        let mut directory = StagingDirectory::create(parent.path()).unwrap();
+        directory.pending_paths = vec![directory.allocate_path().unwrap()];
+        let (path, _inherited_lock) = (directory.path.clone(), directory.lock.try_clone().unwrap());
+        drop(directory);
+        StagingDirectory::open(path).unwrap();
+    }
 
     #[test]
     fn directory_that_another_process_takes_before_its_lock_is_created_again() {

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::BucketId;
 
 use super::{Catalog, ContentId, NodeSummary, Share, VersionState};
+use crate::record::EditId;
 use crate::{Content, Timestamp, VaultPath};
 
 /// A file or directory at one point of one bucket's log.
@@ -156,6 +157,38 @@ impl Catalog {
             states.into_iter().filter(|(_, exists)| !exists).map(|(number, _)| number)
         };
         path.list_ancestors().flat_map(list_numbers).collect()
+    }
+
+    /// Lists the records from `min_number` on that have removed any path without a known rename or may have substituted its
+    /// file, and possibly others. It needs the history.
+    pub fn list_unlinked_removals(&self, min_number: u64) -> BTreeSet<u64> {
+        let summaries = self.summaries.values().flatten().filter(|summary| summary.node.is_none());
+        let mut numbers = BTreeSet::from_iter(summaries.map(|summary| summary.number));
+        for (path, versions) in &self.versions {
+            let is_unlinked = |number: &u64| {
+                self.find_next_rename(path, number.saturating_sub(1)).is_none_or(|(_, rename)| rename.number != *number)
+            };
+            let later = &versions[versions.partition_point(|version| version.number < min_number)..];
+            let removals = later.iter().filter(|version| version.state == VersionState::Removed);
+            numbers.extend(removals.map(|version| version.number).filter(is_unlinked));
+            let substitutions = later.iter().filter(|version| version.edit.is_some_and(EditId::is_substitution));
+            numbers.extend(substitutions.map(|version| version.number));
+        }
+        numbers.split_off(&min_number)
+    }
+
+    /// Lists the records that have removed or may have substituted a later file at the path of `location`. An editor that keeps a
+    /// backup saves by renaming the file and creating such a successor. It needs the history.
+    pub fn list_successor_removals(&self, location: &Location) -> BTreeSet<u64> {
+        let transitions = self.list_transitions(&location.path);
+        let creations = transitions.windows(2).filter(|pair| pair[0].0 > location.version && !pair[0].1 && pair[1].1);
+        let list_numbers = |pair: &[(u64, bool)]| {
+            let successor = Location { version: pair[1].0, presence: Presence::Stored, ..location.clone() };
+            let removal = self.trace_path(&successor, u64::MAX, |_| false).1.map(|removal| removal.number);
+            let overwrites = self.list_file_versions(&successor).overwrites.into_iter();
+            overwrites.filter(|item| item.is_possible_substitution).map(|item| item.number).chain(removal)
+        };
+        creations.flat_map(list_numbers).collect()
     }
 
     /// Returns the last record that has written the root of `removal` back with the contents and a modification time that

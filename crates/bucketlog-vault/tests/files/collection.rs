@@ -279,6 +279,23 @@ async fn failed_stream_deletes_its_packs() {
 }
 
 #[tokio::test]
+async fn failed_stream_leaves_room_for_its_expected_length() {
+    let (bucket, contents, path) = (TestBucket::new(), Bytes::from(generate_bytes(24 * MIB)), parse_path("video"));
+    let writer = bucket.open_device().await;
+    writer.log.control.send_modify(|control| (control.quota_bytes, control.reports_quota) = (Some(28 * MIB), true));
+    let fail_stream = async {
+        while writer.vault.get_progress().completed_bytes < 8_000_000 {
+            tokio::task::yield_now().await;
+        }
+        Err(FileError::InvalidInput("the source has failed".into()))
+    };
+    let (pieces, expected_bytes) =
+        (stream::iter([Ok(contents.slice(..contents.len() / 2))]), Some(contents.len() as u64));
+    writer.vault.write_stream(&path, pieces.chain(stream::once(fail_stream)), expected_bytes, None).await.unwrap_err();
+    writer.vault.write_stream(&path, stream::iter([Ok(contents)]), expected_bytes, None).await.unwrap();
+}
+
+#[tokio::test]
 async fn failed_stream_keeps_the_packs_that_its_repeat_reuses() {
     let (bucket, contents, path) = (TestBucket::new(), generate_bytes(5 * MIB), parse_path("scratch"));
     let writer = bucket.open_device().await;

@@ -1204,6 +1204,91 @@ async fn substitution_refuses_no_edit_of_another_user_or_of_the_new_file_or_in_t
 }
 
 #[tokio::test]
+async fn edit_fails_after_a_members_save_with_a_backup_and_a_move_out_of_the_shared_folder() {
+    for (keeps_backup, is_moved) in itertools::iproduct!([true, false], [true, false]) {
+        let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+        member.rename_path("trip/note", "trip/note~").await;
+        member.write_text("trip/note", "member").await;
+        if is_moved {
+            phone.rename_path("trip/note", "private").await;
+        }
+        if !keeps_backup {
+            member.remove_tree(&parse_path("trip/note~")).await.unwrap();
+        }
+        if is_moved {
+            for _ in 0..2 {
+                assert_edit_refused([&laptop, &phone], &mut document, "trip/note~").await;
+            }
+        } else {
+            save_text(&laptop, &mut document, "second").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn edit_fails_after_sync_has_substituted_a_members_successor_of_its_file() {
+    for is_renamed in [true, false] {
+        let (_, [laptop, phone], member, _) = open_shared_note().await;
+        let path = if is_renamed { "trip/note" } else { "trip/draft" };
+        if !is_renamed {
+            phone.rename_path("trip/note", path).await;
+        }
+        let mut document = open_document(&laptop, path).await;
+        match is_renamed {
+            true => _ = member.rename_path(path, "trip/backup").await,
+            false => _ = member.remove_tree(&parse_path(path)).await.unwrap(),
+        }
+        member.write_text("trip/note", "member").await;
+        substitute_note(&phone, "mv trip/note ../outside", async {}).await;
+        assert_edit_refused([&laptop, &phone], &mut document, if is_renamed { "trip/backup" } else { path }).await;
+    }
+}
+
+#[tokio::test]
+async fn edit_fails_after_a_members_rename_without_a_link_and_the_users_removal() {
+    for case in ["collect", "delete", "copy"] {
+        let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+        let [source, destination] = ["trip/note", "trip/other"].map(parse_path);
+        if case == "copy" {
+            member.copy_tree(&source, &destination).await.unwrap();
+            member.remove_tree(&source).await.unwrap();
+        } else {
+            member.rename_tree(&source, &destination).await.unwrap();
+        }
+        match case {
+            "delete" => _ = phone.delete_tree(&destination).await.unwrap(),
+            _ => _ = phone.rename_path("trip/other", "private").await,
+        }
+        if case == "collect" {
+            let options = &GarbageOptions { keep_count: Some(0), ..Default::default() };
+            let collect_garbage = |mount: Mount| async move { mount.vault.collect_garbage(options).await };
+            phone.run_in_share(&phone.find_attachment(&parse_path("trip")).unwrap(), collect_garbage).await.unwrap();
+        }
+        document.queue_contents("secret").await.unwrap();
+        let error = laptop.flush_queue().await.unwrap().remove(0).result.unwrap_err();
+        assert!(error.to_string().contains("out of its shared folder"), "{case}: {error}");
+        assert_eq!(member.read_files().await, [""; 0], "{case}");
+    }
+}
+
+/// An expected failure: journal/bugs/edit-after-rename-goes-to-old-name.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old name has returned")]
+async fn edit_follows_a_rename_that_has_ended_just_after_the_last_refresh() {
+    // An attempt that outlasts the policy's lease refreshes the catalog, and so passes.
+    for _ in 0..100 {
+        let (_, [laptop, phone], _) = create_devices().await;
+        laptop.write_text("draft", "first").await;
+        let mut document = open_document(&laptop, "draft").await;
+        document.queue_contents("second").await.unwrap();
+        laptop.vault().refresh().await.unwrap();
+        phone.rename_path("draft", "final").await;
+        laptop.flush_queue().await.unwrap().remove(0).result.unwrap();
+        assert_eq!(phone.read_files().await, ["final=second"], "the old name has returned");
+    }
+}
+
+#[tokio::test]
 async fn conflict_keeps_both_versions_after_a_move_into_a_shared_folder() {
     let (_, [laptop, phone], member, _) = open_shared_note().await;
     phone.write_text("plan", "plan").await;
