@@ -8,8 +8,8 @@ Status: fixed before a release. Rank 3. Found by an independent model-run test.
 
 **Fix.** A record with a later version and another group key is lost too. If the owner has replaced the group key since the loss, the record's key is not installed, because an unlisted device may have it.
 
-The notice about unlisted devices also appeared for users who signed up after the loss. It now needs a first bucket from before it, so a user whose sign-up was lost and repeated gets none.
+The notice about unlisted devices also appeared for users who signed up after the loss. It now needs a first bucket from before it, or [from its next 30 days](repeated-sign-up-hides-unlisted-devices.md).
 
 **Cost.** None.
 
-**Tests.** `lost_revocation_of_unlisted_devices_is_restored_once` and `only_an_owner_from_before_a_loss_may_have_unlisted_devices`.
+**Tests.** `lost_revocation_of_unlisted_devices_is_restored_once` and `only_an_owner_from_before_a_loss_or_its_next_30_days_may_have_unlisted_devices`.

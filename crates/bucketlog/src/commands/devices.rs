@@ -68,7 +68,10 @@ async fn list_devices(context: &Context) -> Result<()> {
     if devices.iter().any(|device| device.key == own_key && device.is_revoked) {
         print_diagnostic(&format!("warning: {}", FileError::DeviceRevoked));
     }
-    if client.may_omit_devices(keys.owner_key()).await? {
+    let is_unlisted = keys.is_device()
+        && devices.iter().all(|device| device.key != own_key)
+        && client.get_account_key(own_key).await? != keys.owner_key();
+    if is_unlisted || client.may_omit_devices(keys.owner_key()).await? {
         print_diagnostic(&format!("warning: {}", devices::UNLISTED_DEVICES_NOTICE));
     }
     warn_if_phrase_is_stored(context, &keys)?;

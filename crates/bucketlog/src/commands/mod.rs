@@ -159,10 +159,11 @@ fn check_standard_streams(context: &Context, command: &Command) -> Result<()> {
     Ok(())
 }
 
+const LOST_DEVICE: &str = "the ledger has lost this device's enrollment; run `bucketlog init --recover`, or \
+                               `bucketlog import --use-phrase` if it has lost the bucket too";
+
 /// Returns `error`, or the cause that only the ledger shows.
 pub fn explain_error(context: &Context, error: anyhow::Error) -> anyhow::Error {
-    const LOST_DEVICE: &str = "the ledger has lost this device's enrollment; run `bucketlog init --recover`, or \
-                               `bucketlog import --use-phrase` if it has lost the bucket too";
     let is_refused = matches!(
         error.downcast_ref(),
         Some(ClientError::Refused { refusal: Refusal::Unauthorized, .. } | ClientError::LedgerRejected(_))

@@ -3,12 +3,16 @@
 
 use bucketlog_proof::devices::{Device, DeviceSet};
 use bucketlog_proof::error::check_field;
+use bucketlog_proof::market::DAY_MS;
 use bucketlog_proof::{BucketId, ProviderId, PublicKey};
 
 use super::{DEVICE_SETS, DeviceRejection, DeviceRow};
 use crate::state::history::get_record;
 use crate::state::store::{Table, TableId};
 use crate::state::{ApplyError, Ledger, Outcome, Store, StoreError, View};
+
+/// A first bucket that is created within this time after an accepted loss may repeat a lost sign-up.
+const REPEATED_SIGN_UP_PERIOD_MS: u64 = 30 * DAY_MS;
 
 /// By provider: the time of the latest accepted loss after which it has submitted all of its proofs.
 const RESTORED_LOSSES: Table<ProviderId, u64> = Table::new(TableId::RestoredLosses);
@@ -59,7 +63,10 @@ impl<S: Store> View<'_, S> {
     pub(in crate::state) fn may_omit_devices(&self, owner: &PublicKey) -> Result<bool, StoreError> {
         let Some(loss) = self.summary.accepted_loss else { return Ok(false) };
         let is_later_owner = match self.find_epoch(&BucketId::derive(owner, 0), 0)? {
-            Some((_, creation_index)) => get_record(self.store, creation_index)?.time_ms > loss.time_ms,
+            Some((_, creation_index)) => {
+                get_record(self.store, creation_index)?.time_ms.saturating_sub(loss.time_ms)
+                    > REPEATED_SIGN_UP_PERIOD_MS
+            }
             None => false,
         };
         Ok(!is_later_owner && !self.has_rotated_since_loss(owner)?)

@@ -198,13 +198,19 @@ fn lost_revocation_of_unlisted_devices_is_restored_once() {
 }
 
 #[test]
-fn only_an_owner_from_before_a_loss_may_have_unlisted_devices() {
-    let (mut earlier, mut later) = (create_harness(), Harness::with_offers());
+fn only_an_owner_from_before_a_loss_or_its_next_30_days_may_have_unlisted_devices() {
+    let mut earlier = create_harness();
     earlier.accept_loss();
-    later.accept_loss();
-    later.advance_uptime(500);
-    assert_eq!(later.create_buckets(OWNER, 0..1, [0, 1, 2]), [None]);
+    let [repeated, latest_repeated, later] = [0, 29, 31].map(|day_count| {
+        let mut harness = Harness::with_offers();
+        harness.accept_loss();
+        harness.advance_uptime(500);
+        (0..day_count).for_each(|_| harness.advance_days(1));
+        assert_eq!(harness.create_buckets(OWNER, 0..1, [0, 1, 2]), [None]);
+        harness
+    });
     let ask_ledger =
         |harness: Harness| harness.view().answer_market_query(&MarketQuery::MayOmitDevices(OWNER)).unwrap();
-    assert_eq!([earlier, later].map(ask_ledger), [true, false].map(MarketAnswer::MayOmitDevices));
+    let expected = [true, true, true, false].map(MarketAnswer::MayOmitDevices);
+    assert_eq!([earlier, repeated, latest_repeated, later].map(ask_ledger), expected);
 }

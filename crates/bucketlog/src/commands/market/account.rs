@@ -17,7 +17,7 @@ use super::fund::fund_buckets;
 use super::provider_audit::audit_provider;
 use super::rebalance::rebalance_buckets;
 use super::statement::print_statement;
-use crate::commands::read_input;
+use crate::commands::{LOST_DEVICE, read_input};
 use crate::context::Context;
 use crate::progress::create_count_bar;
 
@@ -106,6 +106,9 @@ async fn execute_and_print(context: &Context, key: &SigningKey, action: MarketAc
 
 async fn transfer_credits(context: &Context, key: &SigningKey, recipient: PublicKey, amount: Credits) -> Result<()> {
     let client = context.create_transient_client()?;
+    // The ledger takes a device that it does not know for an account of its own.
+    let is_device = key.account_key() != key.public_key();
+    ensure!(!is_device || client.get_account_key(key.public_key()).await? == key.account_key(), LOST_DEVICE);
     let result = client.execute_action(key, MarketAction::Transfer { recipient, amount }).await;
     result.context("the transfer is not confirmed; check `bucketlog account` before you repeat it")?;
     print_balance(context, &client, key.account_key(), &format!("Sent {amount} credits to {recipient}.\n")).await
