@@ -1,6 +1,6 @@
 # A restored ledger backup from before the upgrade was not recognized as a copy
 
-Status: fixed. Rank 1. Found by an independent model-run test.
+Status: fixed, except for [two restorations in place](checksum-restore-in-place-loses-records.md). Rank 1. Found by an independent model-run test.
 
 **Symptom.** Every node gets a backup that was made under release 0.4. The ledger started by itself without the later records, and recorded no loss.
 
@@ -22,4 +22,4 @@ A segment whose creation follows its modification was the first idea. It misses 
 
 **Tests.** `log_that_is_newer_than_its_entries_is_a_copy_only_without_a_commit_file`, `log_of_an_earlier_release_beside_a_commit_file_is_a_copy`, and
 [the original script](../../tests/known-bugs/fixed/ledger-backup-without-commit-file-loses-records.py), which fails without the fix. `crashed_nodes_without_a_commit_file_or_with_renewed_permissions_resume_by_themselves` checks for false alarms.
-With the real 0.4, nine ways to restore a backup each made the node wait. An upgrade after a crash, after `chown -R`, or of a directory that had moved and committed a tick since did not.
+With the real 0.4, nine ways to restore a stopped node's backup each made the node wait. An upgrade after a crash, after `chown -R`, or of a directory that had moved and committed a tick since did not.

@@ -1,6 +1,6 @@
 # A ledger disk that was restored over its own files counted as intact
 
-Status: fixed, except for a backup of a node's last 250 ms. Rank 1. Found by an independent model-run test.
+Status: fixed, except for a backup of a node's last 250 ms, and [two later variants](checksum-restore-in-place-loses-records.md). Rank 1. Found by an independent model-run test.
 
 **Symptom.** After `cp -r backup/. data/` on one node, `ledger resume` exited 0 without a committed transfer. After that or `cp -a backup/. data/` on every node, the ledger started by itself without it.
 
