@@ -11,7 +11,9 @@ use std::time::Duration;
 use bucketlog_fs::replace_locked_file;
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::recovery::RecoveryOperation;
-use bucketlog_proof::{BucketId, MigrationOperation, MigrationRecord, Operation, Record, RecordProof, decode, encode};
+use bucketlog_proof::{
+    BucketId, MigrationOperation, MigrationRecord, MigrationStep, Operation, Record, RecordProof, decode, encode,
+};
 use bucketlog_protocol::LogReader;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::LedgerError;
@@ -226,7 +228,13 @@ async fn restore_bucket(session: &Arc<Session>, bucket: BucketId) -> io::Result<
             return Err(io::Error::other(format!("the ledger does not accept epoch {epoch} of bucket {bucket}")));
         };
         tracing::warn!(%bucket, epoch, "restoring a migration that the ledger has lost");
-        submit_proof(session, proof).await?;
+        let result = submit_proof(session, proof.clone()).await;
+        // If the ledger has refused or ignored the proof, the seal keeps another migration from replacing the lost epoch.
+        if let Record::Migration(MigrationRecord::Activated { seal, .. }) = proof.record {
+            let operation = Operation::Migration(MigrationOperation::Report(vec![MigrationStep::PostSeal(seal)]));
+            submit_operation(&session.node, operation).await.map_err(io::Error::other)?;
+        }
+        result?;
     }
     Ok(())
 }
