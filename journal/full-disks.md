@@ -28,7 +28,7 @@ An active primary now catches up for as long as it votes. Beyond that it copies 
 
 **A wrong guess.** The first version started such a copy only if an upper bound of its size fit the reserve. It passed in the simulator, and failed on a real disk of 200 MiB: the user had deleted what the provider had
 missed, which the checkpoints do not show. A copy may now try with the first half of the deletion reserve, and only the second half needs the bound.
-That still failed after many separate `rm`s, whose first ones started a copy of blobs that were not deleted yet. So the second half also takes a fetched range that fits and either ends the copy or is
+That still failed after many separate `rm`s, whose first ones started a copy of blobs that were not deleted yet. So the second half also takes a fetched range that either [fits with all later ones](bugs/lagging-full-provider-never-frees-deleted-blobs.md), or fits and is
 at least 15/16 deleted. A range that is refused costs its download of up to 2 MiB, and is fetched again only after a further deletion, or after the bucket has left memory.
 
 ## Limits

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The first reads of an extra directory had no timeout.
 
-**Fix.** They run on a thread, and the start is refused after 30 s with the directory's name. A disk that hangs only later in the start still blocks it.
+**Fix.** They run on a thread, and the start is refused after 30 s with the directory's name. A disk that hangs only later in the start [still blocks it](bulk-disk-hangs-later-in-start.md).
 
 **Cost.** A start uses one more thread for each extra directory, and refuses a disk that takes over 30 s to answer.
 

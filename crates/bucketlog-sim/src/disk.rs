@@ -201,6 +201,8 @@ pub enum Reserve {
     None,
     /// Deletions, with this many bytes.
     Deletions(u64),
+    /// The same, within the second half of the deletion reserve, which takes no large blob of a rewrite.
+    SmallDeletions(u64),
     AcceptedEntries,
 }
 
@@ -541,7 +543,13 @@ impl Storage for SharedDisk {
     }
 
     fn has_deletion_room(&self, byte_count: u64) -> bool {
-        self.has_reserve() || matches!(self.0.borrow().reserve, Reserve::Deletions(limit) if byte_count <= limit)
+        let reserve = self.0.borrow().reserve;
+        self.has_reserve()
+            || matches!(reserve, Reserve::Deletions(limit) | Reserve::SmallDeletions(limit) if byte_count <= limit)
+    }
+
+    fn has_rewrite_reserve(&self) -> bool {
+        self.has_capacity() || !matches!(self.0.borrow().reserve, Reserve::None | Reserve::SmallDeletions(_))
     }
 }
 

@@ -10,6 +10,9 @@ use bucketlog_proof::{NetworkId, ProviderId};
 use crate::index::MergeLimits;
 use crate::platform::{NativePlatform, Platform};
 
+/// A small `min_free_bytes` shortens the journal's segments to no less than this.
+const MIN_LIMITED_SEGMENT_BYTES: u64 = 2 << 20;
+
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
     /// Created if it does not exist.
@@ -83,6 +86,15 @@ impl StoreConfig {
     /// Returns the free space of `directory` below which new entries are always refused.
     pub(crate) fn get_reserved_bytes(&self) -> u64 {
         if self.extra_directories.is_empty() { self.min_free_bytes } else { self.min_free_bytes / 4 }
+    }
+
+    /// Returns the length at which a journal segment ends at the latest. Deletions leave a quarter of `min_free_bytes`, and
+    /// they free nothing unless the compaction of a segment fits into that. With bulk disks, a segment can spill instead.
+    pub(crate) fn get_max_journal_segment_bytes(&self) -> u64 {
+        match self.extra_directories.is_empty() && self.min_free_bytes > 0 {
+            true => (self.min_free_bytes / 16 * 3).max(MIN_LIMITED_SEGMENT_BYTES).min(self.segment_bytes),
+            false => self.segment_bytes,
+        }
     }
 
     /// A merge of the index leaves the reserve for the entries that are already accepted.

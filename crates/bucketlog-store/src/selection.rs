@@ -12,6 +12,8 @@ use crate::usage::SegmentUsage;
 
 /// The most segments of a moved window that become one file.
 const MAX_MERGED_SEGMENT_COUNT: usize = 16;
+/// It exceeds the tables that a compacted file adds.
+const MIN_FULL_DISK_GARBAGE_BYTES: u64 = 128 << 10;
 
 /// What one compaction does.
 pub(crate) struct Selection {
@@ -194,8 +196,10 @@ fn select_on_full_disk<'a>(
     candidates: &'a [Candidate],
     available_bytes: u64,
 ) -> Option<&'a Candidate> {
+    // A small `min_free_bytes` shortens the segments, and so their garbage.
+    let min_bytes = config.min_deleted_bytes.min((config.min_free_bytes / 64).max(MIN_FULL_DISK_GARBAGE_BYTES));
     let is_selectable = |candidate: &&Candidate| {
-        candidate.count_garbage() >= config.min_deleted_bytes.max(candidate.file_bytes / 20).max(1)
+        candidate.count_garbage() >= min_bytes.max(candidate.file_bytes / 20).max(1)
             && candidate.needed_bytes <= available_bytes / 8 * 7
     };
     candidates.iter().filter(is_selectable).max_by_key(|candidate| candidate.get_garbage_share())

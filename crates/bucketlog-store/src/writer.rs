@@ -89,7 +89,8 @@ impl Storage for Store {
     }
 
     fn has_rewrite_reserve(&self) -> bool {
-        self.shared.journal.has_rewrite_space.load(Ordering::Relaxed) && self.has_deletion_reserve()
+        // A copy can append the whole reserve between two checks of the free space.
+        self.count_free_bytes() >= self.shared.config.get_reserved_bytes() / 8 * 3 && self.has_deletion_reserve()
     }
 
     fn has_deletion_reserve(&self) -> bool {
@@ -118,11 +119,16 @@ impl Store {
         if journal.is_disk_full.load(Ordering::Relaxed) {
             return 0;
         }
-        let unchecked_bytes = journal.get_end().saturating_sub(journal.checked_sequence.load(Ordering::Acquire));
         let unflushed_bytes = self.shared.state.unflushed_bytes.load(Ordering::Relaxed) as u64;
         let max_end = self.shared.journal_compactor.max_journal_end.load(Ordering::Relaxed);
-        let free_bytes = journal.available_bytes.load(Ordering::Relaxed).saturating_sub(unchecked_bytes);
-        free_bytes.min(max_end.saturating_sub(journal.get_end())).saturating_sub(unflushed_bytes)
+        self.count_free_bytes().min(max_end.saturating_sub(journal.get_end())).saturating_sub(unflushed_bytes)
+    }
+
+    /// Returns the free space that remains once every appended record is written.
+    fn count_free_bytes(&self) -> u64 {
+        let journal = &self.shared.journal;
+        let unchecked_bytes = journal.get_end().saturating_sub(journal.checked_sequence.load(Ordering::Acquire));
+        journal.available_bytes.load(Ordering::Relaxed).saturating_sub(unchecked_bytes)
     }
 
     /// Replaces the stored copy of the bucket's entry at `sequence`. Returns false, and writes nothing, unless

@@ -11,13 +11,27 @@ use crate::{DiskSpace, Storage};
 
 /// About what an entry takes on disk apart from its blob.
 const ENTRY_OVERHEAD_BYTES: u64 = size_of::<SignedEntry>() as u64;
-/// A copy uses the second half of the deletion reserve only while this many times its rest is sure to fit. So of many copies
-/// that share it, those that are nearest to their deletions finish.
+/// A copy uses the second half of the deletion reserve without a check of each fetched range while this many times its rest
+/// is sure to fit. So of many copies that share it, those that are nearest to their deletions finish.
 const DELETION_RESERVE_FACTOR: u64 = 4;
 /// A range may also use that half if it had this many times the bytes that it stores, before its blobs were deleted.
 const DELETED_RANGE_FACTOR: u64 = 16;
 /// A proposal of this age has outlasted two retries, so the other two primaries probably cannot finish its round.
 const STALLED_PROPOSAL_AGE_MS: u64 = 1000;
+
+/// The blobs that a copy has stored in the second half of the deletion reserve, and that are live in its target.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct CopiedLiveBytes {
+    /// Those of the target. A further deletion may cover the blobs.
+    deleted_bytes: u64,
+    byte_count: u64,
+}
+
+impl CopiedLiveBytes {
+    fn get_byte_count(self, deleted_bytes: u64) -> u64 {
+        if self.deleted_bytes == deleted_bytes { self.byte_count } else { 0 }
+    }
+}
 
 impl Bucket {
     pub(super) fn get_peer_disk_space(&self, context: &Context<impl Storage>, index: usize) -> DiskSpace {
@@ -88,10 +102,22 @@ impl Bucket {
             (count_stored_bytes(entry_count, blob_bytes), end.byte_count.saturating_sub(self.end.byte_count));
         // A copy that frees nothing leaves most of the remaining reserve to deletions.
         let factor = if target.live_byte_count < self.checkpoint.live_byte_count { 1 } else { DELETION_RESERVE_FACTOR };
-        let is_admitted = context.storage.has_deletion_room(stored_bytes * factor)
-            && (end.frontier.size() == target.size
-                || stored_bytes.saturating_mul(DELETED_RANGE_FACTOR) <= original_bytes);
-        self.refused_deleted_bytes = if is_admitted { 0 } else { count_deleted_bytes(target) };
+        let deleted_bytes = count_deleted_bytes(target);
+        // A source that lacks the target's deletions may have sent blobs that are no longer live.
+        let range_live_bytes =
+            if count_deleted_bytes(checkpoint.checkpoint()) == deleted_bytes { blob_bytes } else { 0 };
+        let live_bytes = self.copied_live_bytes.get_byte_count(deleted_bytes) + range_live_bytes;
+        let max_later_bytes = count_stored_bytes(
+            target.size.saturating_sub(end.frontier.size()),
+            target.byte_count.saturating_sub(end.byte_count).min(target.live_byte_count.saturating_sub(live_bytes)),
+        );
+        let has_room = |byte_count: u64| context.storage.has_deletion_room(byte_count.saturating_mul(factor));
+        let is_admitted = has_room(stored_bytes.saturating_add(max_later_bytes))
+            || (has_room(stored_bytes) && stored_bytes.saturating_mul(DELETED_RANGE_FACTOR) <= original_bytes);
+        self.refused_deleted_bytes = if is_admitted { 0 } else { deleted_bytes };
+        if is_admitted {
+            self.copied_live_bytes = CopiedLiveBytes { deleted_bytes, byte_count: live_bytes };
+        }
         is_admitted
     }
 

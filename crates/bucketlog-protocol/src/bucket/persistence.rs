@@ -86,6 +86,7 @@ impl Bucket {
             read_waiters: Vec::new(),
             catch_up: None,
             refused_deleted_bytes: 0,
+            copied_live_bytes: Default::default(),
             handover: Default::default(),
             retention: Default::default(),
         };

@@ -1,6 +1,7 @@
 //! Providers that run out of space issue no receipt that lapses, and still apply deletions.
 
 use bucketlog_proof::WindowConfig;
+use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_protocol::{Message, ShardConfig};
 use bucketlog_sim::client::{Operation, Outcome, WriteOptions};
 use bucketlog_sim::disk::Reserve;
@@ -20,9 +21,13 @@ fn fill_disk(cluster: &mut Cluster, provider: usize, reserve: Reserve) {
 
 impl Script {
     fn save_blobs(&mut self, count: usize) {
+        self.save_sized_blobs(count, BLOB_BYTES);
+    }
+
+    fn save_sized_blobs(&mut self, count: usize, blob_bytes: usize) {
         for _ in 0..count {
             let bucket = self.bucket;
-            let entry = self.create_sized_entry(bucket, BLOB_BYTES);
+            let entry = self.create_sized_entry(bucket, blob_bytes);
             let request_index = self.start_write(entry, WriteOptions { first_provider: Some(A), ..Default::default() });
             assert!(matches!(self.wait_for_outcome(request_index), Outcome::Saved { .. }));
         }
@@ -135,6 +140,37 @@ fn full_provider_catches_up_once_the_blobs_that_exceed_its_reserve_are_deleted()
     assert_eq!(script.get_stored_counts(B), (10, 10));
     script.save_deletion(10..13);
     assert_eq!(script.get_stored_counts(B), (15, 4));
+}
+
+/// B has `stored_count` blobs, and misses three that fill a range each. The first four blobs and `further_deleted` are then
+/// deleted. Returns the number of B's new entries, each of which takes its blob's bytes from `reserve_bytes`.
+fn copy_large_blobs(stored_count: u64, further_deleted: Option<std::ops::Range<u64>>, reserve_bytes: u64) -> u64 {
+    let mut script = Script::start_honest();
+    script.save_sized_blobs(stored_count as usize, MAX_BLOB_BYTES);
+    fill_disk(&mut script, B, Reserve::SmallDeletions(reserve_bytes));
+    script.save_sized_blobs(3, MAX_BLOB_BYTES);
+    further_deleted.into_iter().for_each(|sequences| script.save_deletion(sequences));
+    let bucket = script.bucket;
+    let entry = script.create_delete_entry(bucket, 0..4);
+    script.start_write(entry, WriteOptions { first_provider: Some(A), ..Default::default() });
+    for _ in 0..10_000 {
+        script.run_for(SECOND_US / 1000);
+        let copied_bytes = (script.get_stored_counts(B).0 - stored_count).min(3) * MAX_BLOB_BYTES as u64;
+        fill_disk(&mut script, B, Reserve::SmallDeletions(reserve_bytes.saturating_sub(copied_bytes)));
+    }
+    script.get_stored_counts(B).0 - stored_count
+}
+
+#[test]
+fn full_provider_copies_several_ranges_only_if_all_fit_its_reserve() {
+    assert_eq!([7 << 19, 5 << 19].map(|reserve_bytes| copy_large_blobs(4, None, reserve_bytes)), [4, 0]);
+}
+
+/// An expected failure. See `journal/bugs/lagging-full-provider-never-frees-deleted-blobs.md`.
+#[test]
+#[should_panic(expected = "the missed live blobs fit")]
+fn full_provider_with_live_blobs_copies_missed_ones_that_precede_deleted_ones() {
+    assert_eq!(copy_large_blobs(6, Some(8..9), 5 << 19), 5, "the missed live blobs fit");
 }
 
 #[test]

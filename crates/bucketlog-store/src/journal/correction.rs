@@ -61,13 +61,27 @@ mod tests {
         }
     }
 
+    fn encode_version_2_update(body: &[u8]) -> Vec<u8> {
+        let fields = [(4 << 28 | body.len() as u32).to_le_bytes(), crc32fast::hash(body).to_le_bytes()].concat();
+        [&fields[..], &xxhash_rust::xxh3::xxh3_64_with_seed(&fields, 7 + 99).to_le_bytes(), body].concat()
+    }
+
+    /// An expected failure. See `journal/bugs/known-miscorrected-record-stops-provider.md`.
+    #[test]
+    #[should_panic(expected = "the correction has a wrong body")]
+    fn damage_to_a_version_2_record_with_the_syndrome_of_one_bit_is_not_corrected() {
+        let body: Vec<u8> = (0..40).collect();
+        let (mut damaged, mask) = (encode_version_2_update(&body), (u64::from(POLYNOMIAL) << 1).to_le_bytes());
+        damaged[HEADER_BYTES..].iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+        let corrected = correct_record(&damaged, 7, 99);
+        assert!(corrected.is_none_or(|record| record.1 == body), "the correction has a wrong body");
+    }
+
     #[test]
     fn every_flipped_bit_of_a_version_2_record_is_corrected() {
         let body: Vec<u8> = (0..40).collect();
-        let fields = [(4 << 28 | 40u32).to_le_bytes(), crc32fast::hash(&body).to_le_bytes()].concat();
-        let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&fields, 7 + 99).to_le_bytes();
         for index in 0..8 * (HEADER_BYTES + body.len()) {
-            let mut damaged = [&fields[..], &checksum, &body].concat();
+            let mut damaged = encode_version_2_update(&body);
             damaged[index / 8] ^= 1 << (index % 8);
             assert_eq!(correct_record(&damaged, 7, 99), Some((RecordKind::Update, body.clone())), "bit {index}");
         }

@@ -60,8 +60,6 @@ pub(crate) struct Journal {
     pub has_bulk_space: AtomicBool,
     /// True while at least half of [`crate::StoreConfig::get_reserved_bytes`] is free.
     pub has_reserved_space: AtomicBool,
-    /// True while at least three eighths of it are free.
-    pub has_rewrite_space: AtomicBool,
     /// True while at least a quarter of it is free.
     pub has_deletion_space: AtomicBool,
     /// True while a write is being repeated because the disk is full.
@@ -142,7 +140,6 @@ impl Journal {
             has_free_space: AtomicBool::new(false),
             has_bulk_space: AtomicBool::new(false),
             has_reserved_space: AtomicBool::new(false),
-            has_rewrite_space: AtomicBool::new(false),
             has_deletion_space: AtomicBool::new(false),
             is_disk_full: AtomicBool::new(false),
             identity,

@@ -67,7 +67,7 @@ impl Journal {
             segment_start: 0,
             file: None,
             file_length: 0,
-            segment_bytes: config.segment_bytes,
+            segment_bytes: config.get_max_journal_segment_bytes(),
             segment_start_time: now,
             spare_buffer: AlignedBuffer::default(),
             zeros: AlignedBuffer::default(),
@@ -184,7 +184,7 @@ impl SyncWorker {
     }
 
     fn is_segment_full(&self, length: u64) -> bool {
-        length >= self.config.segment_bytes
+        length >= self.config.get_max_journal_segment_bytes()
             || (length >= self.segment_bytes && self.get_time() - self.segment_start_time >= MIN_SEGMENT_DURATION)
     }
 
@@ -258,7 +258,7 @@ impl SyncWorker {
         (self.file, self.file_length) = (None, 0);
         (self.segment_start, self.segment_start_time) = (start, self.get_time());
         let share_bytes = journal.segments.count_bytes(start) / SEGMENT_FRACTION;
-        self.segment_bytes = share_bytes.max(MIN_SEGMENT_BYTES).min(self.config.segment_bytes);
+        self.segment_bytes = share_bytes.max(MIN_SEGMENT_BYTES).min(self.config.get_max_journal_segment_bytes());
     }
 
     fn write_batch(&mut self, journal: &Journal, batch: &Batch) -> io::Result<()> {
@@ -297,7 +297,6 @@ impl SyncWorker {
         (self.space_check_time, self.space_check_position) = (self.get_time(), journal.get_end());
         let (reserved_bytes, available_bytes) = (self.config.get_reserved_bytes(), journal.read_available_bytes(0));
         journal.has_deletion_space.store(available_bytes >= reserved_bytes / 4, Ordering::Relaxed);
-        journal.has_rewrite_space.store(available_bytes >= reserved_bytes / 8 * 3, Ordering::Relaxed);
         journal.has_reserved_space.store(available_bytes >= reserved_bytes / 2, Ordering::Relaxed);
         let has_bulk_space = journal.has_bulk_space.load(Ordering::Relaxed);
         let min_free_bytes = if has_bulk_space { reserved_bytes } else { self.config.min_free_bytes };

@@ -64,6 +64,42 @@ fn full_disk_frees_deleted_blobs_below_a_fifth_of_the_journal() {
     bucket.verify(&store).unwrap();
 }
 
+#[test]
+fn unsynced_records_count_against_the_rewrite_reserve() {
+    let mut disk = TestDisk::new();
+    disk.config.min_free_bytes = 16 << 20;
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    disk.lock_faults().available_bytes = Some(7 << 20);
+    wait_until(|| !store.has_deletion_room(7 << 20));
+    assert!(store.has_rewrite_reserve());
+    disk.lock_faults().is_sync_blocked = true;
+    bucket.save(&mut store, &[600_000; 2]);
+    let has_reserves = (store.has_rewrite_reserve(), store.has_deletion_reserve());
+    disk.lock_faults().is_sync_blocked = false;
+    assert_eq!(has_reserves, (false, true));
+}
+
+#[test]
+fn disk_that_deletions_have_filled_frees_the_deleted_blobs_of_each_segment() {
+    let mut disk = TestDisk::new();
+    (disk.config.segment_bytes, disk.config.min_free_bytes) = (1 << 30, 16 << 20);
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    for _ in 0..16 {
+        bucket.save(&mut store, &[600_000]);
+        store.sync_journal().unwrap();
+    }
+    disk.lock_faults().available_bytes = Some(disk.config.min_free_bytes / 4);
+    for start in [0, 6] {
+        bucket.delete(&mut store, start..start + 2).unwrap();
+    }
+    store.sync_journal().unwrap();
+    store.compact_journal().unwrap();
+    for index in [0, 1, 6, 7] {
+        assert!(!disk.contains_pattern(&bucket.entries[index].blob[..32]), "blob {index} still takes space");
+    }
+    bucket.verify(&store).unwrap();
+}
+
 /// An expected failure. See `journal/bugs/rewrite-and-compaction-overrun-reserve.md`.
 #[test]
 #[should_panic(expected = "the deleted blob still takes space")]
