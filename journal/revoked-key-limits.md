@@ -8,4 +8,6 @@
 | It decrypts blobs of `BlobCipher`. | That type is a fixed key without access to the log, so it cannot learn of a revocation. `Vault::encrypt_blob` replaces it, and only the demo writes with it. |
 | It decrypts autosaves of the next 2 s. | Not since a revocation waits for the policy lease before it returns. The device model checks every entry from the log's size at that return. |
 | It forges an archive's unconfirmed entries. | [`import` omits them](bugs/known-revoked-device-extends-archive.md) while any copy of the bucket can be read. |
-| It forges such entries, or a whole archive, for an offline reader. | No fix exists. The device can compute after its revocation whatever it could before, and the reader has only the archive and the phrase, neither of which shows the revocation. A reader with the genesis file checks the primaries' signatures. |
+| It forges such entries, or a whole archive, for an offline reader. | No fix exists. The device can compute after its revocation whatever it could before, and the reader has only the archive and the phrase, neither of which shows the revocation. `verify` and `import --source-network` [check the genesis file](bugs/import-ignores-source-network.md). |
+
+The documentation states the limit of `BlobCipher` in [its crate](../crates/bucketlog-vault-core/README.md#limits). The key is derived from the phrase and never changes, so no revocation can take it back.

@@ -140,7 +140,7 @@ pub enum Command {
         /// Leave out the archive's damaged blobs
         #[arg(long)]
         allow_missing: bool,
-        /// The genesis file of the archive's network, if another key exported it and this profile has not used that network
+        /// The genesis file of the network that the archive must be of. An archive from another key needs it on an unknown network
         #[arg(long, value_name = "FILE")]
         source_network: Option<PathBuf>,
         /// Pay for this long, such as 30d, and only for the copied bytes [default: the current bucket's term and plan]

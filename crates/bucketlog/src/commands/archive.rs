@@ -182,7 +182,7 @@ pub fn open_archive(context: &Context, path: &Path) -> Result<ArchiveSession> {
     check_archive(context, path, archive, keys, None)
 }
 
-/// Like [`open_archive`], with `keys` as the profile's. It also trusts the network of `genesis`.
+/// Like [`open_archive`], with `keys` as the profile's. With `genesis`, it trusts that network and no other.
 pub fn check_archive(
     context: &Context,
     path: &Path,
@@ -194,8 +194,13 @@ pub fn check_archive(
         .map_or_else(|| context.read_phrase().map(Keys::derive), Ok)
         .context("the profile has no key, so the archive's recovery phrase is expected on stdin")?;
     let &ArchiveSummary { network, owner, exporter, .. } = archive.summary();
+    // A revoked device keeps the issuer key, with which it can sign an archive of a network that it has made up.
+    if let Some(expected) = genesis.map(Genesis::network_id).filter(|expected| *expected != network) {
+        let reason = format!("{} is of network {network:.12}, but --source-network is {expected:.12}", path.display());
+        return Err(Error::Verification(VerificationCause::Application(Source::new(reason))).into());
+    }
     let accesses = [Some(keys.derive_owner_access()), context.get_profile()?.load_access(&network)?];
-    let is_known_network = accesses[1].is_some() || genesis.is_some_and(|genesis| genesis.network_id() == network);
+    let is_known_network = accesses[1].is_some() || genesis.is_some();
     let access = accesses.into_iter().flatten().find(|access| access.owner == owner).with_context(|| {
         format!(
             "{} belongs to key {owner:.12}, which is another user's; a profile that has a key ignores stdin, so pass a \

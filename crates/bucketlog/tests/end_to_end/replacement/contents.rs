@@ -131,6 +131,22 @@ fn archive_of_a_read_only_key_is_imported_on_another_network() {
 }
 
 #[test]
+fn import_refuses_an_archive_of_the_users_own_key_that_is_not_of_the_source_network() {
+    let [first_cluster, second_cluster] = [(); 2].map(|()| TestCluster::start_minimal());
+    let (Owner { user, phrase, .. }, new_device) = (first_cluster.create_owner(), second_cluster.create_user());
+    put_file(&user, "note", "text");
+    let (path, network_files) =
+        (user.get_path("archive"), [&first_cluster, &second_cluster].map(|cluster| cluster.cluster.network_file()));
+    user.get_json(&["export", "archive"]);
+    let [matching, other] = network_files
+        .each_ref()
+        .map(|file| ["import", path.to_str().unwrap(), "--source-network", file.to_str().unwrap()]);
+    new_device.assert_failure(&other, phrase.as_bytes(), 3, "but --source-network is");
+    new_device.get_stdout(&matching, phrase.as_bytes());
+    assert_eq!(get_file(&new_device, "note"), "text");
+}
+
+#[test]
 fn bucket_that_was_once_replaced_is_imported_on_another_network() {
     let [first_cluster, second_cluster] = [(); 2].map(|()| TestCluster::start_minimal());
     let Owner { mut user, phrase, .. } = first_cluster.create_owner();
