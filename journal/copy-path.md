@@ -87,6 +87,9 @@ The abort is the documented behavior, but it discards a long copy for a short ou
 
 The test also fails when many copies share a few cores. One copy needs about 0.9 cores during its load, with a flat profile, so 32 copies on 4 cores get a seventh of that. With 4 copies on 4 cores, all passed. With 16, only one
 did. Each of the 140 printed errors was a request that the ledger refused because its destination was `Offline`, and no copy had an unsaved write, a failed read, a violation or an unfinished migration.
+
+With 32 copies on 4 cores that other work shared, each copy had 0.1 cores, and all failed. In 31, a provider did not reach its step within the harness's limit. The other had 360 violations: timeouts, and six writes of one bucket that
+ended 54 s after their receipts, without evidence. Their cause was not traced.
 In one run with a third of a core, a killed destination took over 4 s to start, against under 1 s otherwise, and so missed its heartbeats for 5 s. That is a lack of CPU time and no stall, so nothing was changed.
 
 ## The index and the page cache

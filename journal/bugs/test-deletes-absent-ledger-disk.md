@@ -8,4 +8,7 @@ Status: fixed. It affected only a test, and showed once in CI.
 
 **Fix.** An absent directory counts as deleted. The faults and the assertions are unchanged.
 
+An independent model-run review agreed with the cause. However, the helper had two other callers, and would have hidden a fault that is never injected.
+Now only the learner's crashes accept an absent directory, and the test requires that at least one of them deletes it.
+
 **Cost.** None.

@@ -27,7 +27,7 @@ edited start counts, had to change.
 A model-run check compared each replacement with the test of release 0.3. The table's ratings are correct.
 
 - The three tests that are weaker about progress follow the narrower [guarantee](../../docs/reference/guarantees.md#fault-model). None lost an assertion about safety.
-- The test of a replaced bucket is **weaker than it needs to be**. A partition of the second primary, in place of a pause, would make both miss the fence again.
+- The test of a replaced bucket is **weaker than it needs to be**. A partition of the second primary, in place of a pause, would make both miss the fence again. [It is restored](restored-strength.md#second-pass).
 - No test had peers that are slow to connect, or more than one lying witness. [Both](../bugs/distant-witnesses-never-answer.md) [cases](../bugs/lying-witnesses-misdate-receipts.md) had a bug.
 
 The check itself changed the script `restart-in-outage-misdates-receipts`. The script waited for the restarted provider to lead its only bucket, but a bucket

@@ -6,4 +6,4 @@
 Seed 270 of the new `shares::model` failed because its harness saved the `Attach` of an abandoned `share` six steps later, without telling the model.
 The harness now drops that append.
 
-An independent model-run check read both. The first is as strict. **The second is weaker:** the model should apply the late `Attach` instead of dropping it, and so would reach one of [the limits](../file-identity.md#limits). That is not done.
+An independent model-run check read both. The first is as strict. **The second is weaker:** the model should apply the late `Attach` instead of dropping it, and so would reach one of [the limits](../file-identity.md#limits). [It now does](restored-strength.md#second-pass).

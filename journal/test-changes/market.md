@@ -42,4 +42,5 @@ An independent model-run check read these changes, except the replacements for `
 | The script `wrong-clocks-after-reboot-drain-escrow` | It is unchanged in `fixed/`, under a longer name. The expected failure is now an error of 2 days. | Only smaller errors remain. |
 
 An independent model-run check read these. It found two weaker: `requested_folder_gets…` bounds the new threshold only loosely, and `daemon_spends_a_short_budget…` no longer exhausts the whole budget. The others are as strict.
+[Both are restored](restored-strength.md#second-pass).
 Rust tests replace the expected failures of early renewals and of both needs for the user's credits.

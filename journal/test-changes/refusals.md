@@ -8,3 +8,4 @@
 | `forwarded_appends_keep_their_order_if_the_leader_learns_of_the_bucket_last` | Its hook discards a `Forward` only if that is the bucket's first message. | It failed once under load, with entry 1 saved last. By reading, the hook had discarded a `Forward` at a primary that had already voted in round 1, and so knew the bucket. The case in the test's name is unchanged. |
 
 An independent model-run check read these. It found two weaker: the hook of the ordering test discards fewer `Forward`s and does not assert that it discards any, and `refuse_forwarded_entry` allows a fixed 10 s. The others are as strict.
+[Both are restored](restored-strength.md#second-pass).

@@ -12,3 +12,20 @@ No assertion was removed, except the link queue's, which an exact one replaces.
 | No test gave the decoder of a stored copy arbitrary lengths. | The new `copy_with_any_length_field_and_file_length_is_rejected` enumerates them. The decoder still has no fuzz target. |
 
 An independent model-run check read these changes, and found them as strict as before, except where this page says otherwise.
+
+## Second pass
+
+A model that wrote none of the weaker tests made these changes. No second model has read them.
+
+| Weakness | Change |
+|---|---|
+| `requested_folder_gets…` was refused with 30% of the vault's term, where the threshold is 40%. | It has 39%. `requested_folder_with_41_percent_of_its_vaults_term_needs_no_further_payment` has the other side. |
+| `daemon_spends_a_short_budget…` spent only 66% of its budget. | `urgent_renewals_exhaust_a_short_budget_on_the_buckets_that_end_first` has the former budget and the same expected days, and requires the refusal of a sign-up. Both check the payment to 0.1%. |
+| The hook of `forwarded_appends_keep_their_order…` might discard nothing. | Each of the nine cases repeats until a `Forward` was discarded, and every run must keep the order. |
+| `refuse_forwarded_entry` allowed each case 10 s. | Each case has its own limit, and ends at the outcome. |
+| No test required that a ledger whose directories have moved resumes without a command. | `a_cluster_whose_directories_were_moved_resumes_by_itself_if_only_one_was_copied` does. Five copies must still wait, because they may be old. |
+| In `bucket_that_the_ledger_has_replaced…`, the paused primary could find the fence in its socket. | The ledger restarts between the pause and the import, which ends that primary's feed. |
+| `shares::model` dropped the failed append of an abandoned `share`. | The vault saves it 0 to 15 steps later, and the model follows an accepted `Attach`. The delays have their own generator, and seed 270 always runs. |
+
+The model still drops an `Attach` whose directory was removed meanwhile. In one of about 55 seeds, the vault accepted such a record for an empty directory, and then had an attached folder that no listing showed.
+That folder had neither files nor members.

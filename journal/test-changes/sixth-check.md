@@ -1,6 +1,6 @@
 # Independent check of the tests that changed from `a329e225` to `975befc2`
 
-A model that wrote none of these changes compared each with its predecessor by reading. It ran no mutations. Changes that only add a case or follow a renamed API are omitted.
+A model that wrote none of these changes compared each with its predecessor by reading. It ran no mutations. The two of the read queue and the scans are [since restored](restored-strength.md). Changes that only add a case or follow a renamed API are omitted.
 
 ## Receipts and admission
 

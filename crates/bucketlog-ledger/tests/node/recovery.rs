@@ -470,6 +470,25 @@ async fn a_cluster_whose_directories_were_all_copied_resumes_by_one_command() {
 }
 
 #[tokio::test]
+async fn a_cluster_whose_directories_were_moved_resumes_by_itself_if_only_one_was_copied() {
+    let mut cluster = Cluster::start(5).await;
+    let workload = Workload::start(&cluster);
+    workload.wait_for_progress().await;
+    cluster.kill_nodes(&ALL_NODES);
+    for (index, config) in cluster.configs.iter_mut().enumerate() {
+        let target = config.data_directory.with_file_name("moved");
+        match index {
+            0 => copy_directory(&config.data_directory, &target),
+            _ => fs::rename(&config.data_directory, &target).unwrap(),
+        }
+        config.data_directory = target;
+    }
+    cluster.start_stopped_nodes().await;
+    workload.wait_for_progress().await;
+    workload.check_nodes(&cluster, &ALL_NODES).await;
+}
+
+#[tokio::test]
 async fn sigkill_of_all_nodes_loses_nothing_and_any_four_resume_by_command() {
     check_total_failure(4, |_| {}).await;
 }

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::BucketId;
@@ -53,14 +54,19 @@ async fn appends_before_and_after_the_announcement_of_their_bucket_keep_their_or
 
 /// Discards forwarded entries that are a bucket's first message, as a primary does that has yet to learn of the bucket.
 /// One that has taken part in a round knows the bucket.
-#[derive(Default)]
-struct FirstForwardFilter(HashSet<BucketId>);
+struct FirstForwardFilter {
+    known_buckets: HashSet<BucketId>,
+    discard_count: Arc<AtomicUsize>,
+}
 
 impl ShardHook for FirstForwardFilter {
     fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
         inputs.retain(|input| match input {
             Input::Message { message, .. } => {
-                !(self.0.insert(message.bucket()) && matches!(message, Message::Forward { .. }))
+                let is_discarded =
+                    self.known_buckets.insert(message.bucket()) && matches!(message, Message::Forward { .. });
+                self.discard_count.fetch_add(is_discarded.into(), Ordering::Relaxed);
+                !is_discarded
             }
             _ => true,
         });
@@ -71,19 +77,25 @@ impl ShardHook for FirstForwardFilter {
 
 #[tokio::test]
 async fn forwarded_appends_keep_their_order_if_the_leader_learns_of_the_bucket_last() {
-    let mut cluster = Cluster::new();
-    let create_hook: HookFactory = Arc::new(|_| Box::<FirstForwardFilter>::default());
+    let (mut cluster, discard_count) = (Cluster::new(), Arc::<AtomicUsize>::default());
+    let hook_count = discard_count.clone();
+    let create_hook: HookFactory = Arc::new(move |_| {
+        Box::new(FirstForwardFilter { known_buckets: HashSet::new(), discard_count: hook_count.clone() })
+    });
     cluster.hooks.fill(Some(create_hook));
     cluster.start_all().await;
     for index in (0..3).cycle().take(9) {
+        // Each run must keep the order, but one at the bucket's leader forwards nothing, and is repeated.
         let run_appends = async || {
+            let previous_count = discard_count.load(Ordering::Relaxed);
             let (bucket, mut device) = (Bucket::create(&cluster).await, Device::connect(&cluster, index, 1).await);
             let mut ids = Vec::new();
             for _ in 0..20 {
                 ids.push(send_append(&mut device, &bucket).await);
             }
-            receive_sequences(&mut device, &ids).await
+            assert_eq!(receive_sequences(&mut device, &ids).await?, Vec::from_iter(0..20));
+            (discard_count.load(Ordering::Relaxed) > previous_count).then_some(())
         };
-        assert_eq!(wait_until("no append is refused", run_appends).await, Vec::from_iter(0..20));
+        wait_until("a `Forward` is discarded, and no append is refused", run_appends).await;
     }
 }

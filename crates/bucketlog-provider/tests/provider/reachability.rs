@@ -126,9 +126,11 @@ async fn check_selection(slow_index: Option<usize>) {
         let connector = Arc::new(BlockedAddress(get_address(0), slow_index.map(get_address).into()));
         let config = ClientConfig { connector, ..ClientConfig::default() };
         let client = Client::new(cluster.genesis.clone(), config, Arc::new(MemoryStore::default())).unwrap();
-        client.select_primaries().await.unwrap()
+        let primaries = client.select_primaries().await.unwrap();
+        let listings = client.list_listings().await.unwrap();
+        (primaries, Vec::from_iter(listings.iter().map(|listing| listing.record.status)))
     };
-    for primaries in futures::future::join_all((0..8).map(select_primaries)).await {
-        assert!(!primaries.0.contains(&cluster.keys[0].public_key()));
+    for (primaries, statuses) in futures::future::join_all((0..8).map(select_primaries)).await {
+        assert!(!primaries.0.contains(&cluster.keys[0].public_key()), "the providers' statuses are {statuses:?}");
     }
 }

@@ -40,8 +40,8 @@ fn unknown_key_gets_a_final_refusal_while_the_ledger_answers() {
 }
 
 /// Has `A` forward a guest's entry to `B` or `X` during the guest's revocation. The packets for which `is_dropped` returns
-/// true are lost. Returns true if the refusal is unconfirmed.
-fn refuse_forwarded_entry(is_dropped: fn(&Envelope) -> bool) -> bool {
+/// true are lost. Returns true if the refusal, which must arrive within `timeout_us`, is unconfirmed.
+fn refuse_forwarded_entry(timeout_us: u64, is_dropped: fn(&Envelope) -> bool) -> bool {
     let mut script = Script::start_honest();
     let grant = set_guest_access(&mut script, true);
     script.wait_for_outcome(grant);
@@ -61,7 +61,7 @@ fn refuse_forwarded_entry(is_dropped: fn(&Envelope) -> bool) -> bool {
     script.run_for(EXCHANGE_US);
     let entry = script.create_guest_entry(bucket);
     let index = script.start_write(entry, WriteOptions { first_provider: Some(A), ..Default::default() });
-    script.run_for(10 * SECOND_US);
+    assert!(script.run_until(timeout_us, |cluster| cluster.get_outcome(index).is_some()));
     assert_eq!(script.get_outcome(index), Some(Outcome::Unauthorized));
     assert!(is_forward_sent.get());
     script.clients.requests[index].is_refusal_unconfirmed
@@ -69,8 +69,8 @@ fn refuse_forwarded_entry(is_dropped: fn(&Envelope) -> bool) -> bool {
 
 #[test]
 fn refusal_of_a_forwarded_entry_is_final_only_once_each_recipient_has_refused_it() {
-    assert!(!refuse_forwarded_entry(|_| false));
-    assert!(refuse_forwarded_entry(|envelope| {
+    assert!(!refuse_forwarded_entry(SECOND_US / 4, |_| false));
+    assert!(refuse_forwarded_entry(5 * SECOND_US, |envelope| {
         matches!((envelope.sender, envelope.recipient), (Node::Client(_), Node::Provider(B)))
     }));
 }
@@ -78,7 +78,7 @@ fn refusal_of_a_forwarded_entry_is_final_only_once_each_recipient_has_refused_it
 /// A link keeps its order, so one that has yet to deliver the `Forward` has not delivered the later request either.
 #[test]
 fn refusal_is_unconfirmed_while_a_forward_of_its_entry_is_in_transit() {
-    assert!(refuse_forwarded_entry(|envelope| matches!(
+    assert!(refuse_forwarded_entry(5 * SECOND_US, |envelope| matches!(
         envelope.packet,
         Packet::Peer(Message::ConfirmForwards { .. })
     )));

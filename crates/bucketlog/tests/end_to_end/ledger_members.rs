@@ -3,6 +3,7 @@
 mod addresses;
 mod old_disks;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::net::SocketAddr;
@@ -321,10 +322,7 @@ fn collect_files(user: &User, name: &str) {
 }
 
 fn delete_disk(node: &Node) {
-    // A node that was killed just after an earlier deletion has not created the directory again.
-    if node.data_directory().exists() {
-        fs::remove_dir_all(node.data_directory()).unwrap();
-    }
+    fs::remove_dir_all(node.data_directory()).unwrap();
 }
 
 fn copy_directory(source: PathBuf, target: PathBuf) {
@@ -346,7 +344,7 @@ fn all_five_nodes_are_replaced_under_load_with_a_crash_after_each_step() {
     operators.restart_nodes(&[4], |node| copy_directory(node.data_directory(), old_disk.clone()));
     operators.processes[4].wait_until_ready();
 
-    let mut steps = BTreeSet::new();
+    let (mut steps, deletion_count) = (BTreeSet::new(), Cell::new(0));
     for old_index in 0..5 {
         let new_index = operators.create_node(None);
         operators.processes[new_index].start();
@@ -356,7 +354,13 @@ fn all_five_nodes_are_replaced_under_load_with_a_crash_after_each_step() {
         let crash_nodes = |operators: &mut Operators, leader: usize| match old_index {
             0 => operators.restart_nodes(&[leader], |_| ()),
             1 => operators.restart_nodes(&Vec::from_iter(old_index..=new_index), |_| ()),
-            2 => operators.restart_nodes(&[new_index], delete_disk),
+            2 => operators.restart_nodes(&[new_index], |node| {
+                // A node that is killed just after its start has not created the directory.
+                if node.data_directory().exists() {
+                    delete_disk(node);
+                    deletion_count.set(deletion_count.get() + 1);
+                }
+            }),
             // The old node is lost, and another returns with a disk from before all changes.
             3 => operators.restart_nodes(&[4], |node| {
                 delete_disk(node);
@@ -400,6 +404,7 @@ fn all_five_nodes_are_replaced_under_load_with_a_crash_after_each_step() {
         }
     }
     assert_eq!(steps, STEP_NAMES.into());
+    assert_ne!(deletion_count.get(), 0, "no learner has lost its disk");
     collect_files(&user, "after");
     fs::write(user.get_path("after/continuity.json"), migrated.user.get_stdout(&["continuity"], b"")).unwrap();
 

@@ -161,12 +161,13 @@ fn providers_whose_first_registrations_were_lost_keep_a_bucket_that_moved_to_the
     cluster.kill_node("ledger-4");
     start_nodes(&destinations);
     let ids: Vec<_> = destinations.iter().map(|node| node.id.to_string()).collect();
-    user.get_json(&["migrate", "--to", &ids.join(",")]);
+    // The command repeats a migration whose seal has timed out, which skips an epoch.
+    let epoch = user.get_json(&["migrate", "--to", &ids.join(",")])["epoch"].to_string();
     wait_until("a provider has stored the proof", || has_stored_lookup(&cluster, &ids[0]).then_some(()));
     restart_nodes(&cluster, &["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"], 3);
     user.get_stdout(&["ledger", "resume", "--config", &get_config_file(&cluster), "--accept-data-loss"], b"");
-    let has_epoch = || user.run_command(&["continuity", "1"], b"").status.success().then_some(());
-    wait_until("the ledger has epoch 1", has_epoch);
+    let has_epoch = || user.run_command(&["continuity", &epoch], b"").status.success().then_some(());
+    wait_until("the ledger has the migration's epoch", has_epoch);
     let device = cluster.recover_user(&phrase);
     assert_eq!(device.append_blob(b"after"), 1);
     assert_eq!(device.read_blob(0), b"before");
@@ -180,12 +181,12 @@ fn providers_restore_a_migration_that_an_accepted_loss_gave_up() {
     let others = list_other_providers(&user, &primaries);
     cluster.kill_node("ledger-3");
     cluster.kill_node("ledger-4");
-    user.get_json(&["migrate", "--to", &others.join(",")]);
+    let epoch = user.get_json(&["migrate", "--to", &others.join(",")])["epoch"].to_string();
     wait_until("a provider has stored the proof", || has_stored_lookup(&cluster, &others[0]).then_some(()));
     restart_nodes(&cluster, &["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"], 3);
     user.get_stdout(&["ledger", "resume", "--config", &get_config_file(&cluster), "--accept-data-loss"], b"");
-    let has_epoch = || user.run_command(&["continuity", "1"], b"").status.success().then_some(());
-    wait_until("the ledger has epoch 1", has_epoch);
+    let has_epoch = || user.run_command(&["continuity", &epoch], b"").status.success().then_some(());
+    wait_until("the ledger has the migration's epoch", has_epoch);
     let device = cluster.recover_user(&phrase);
     device.append_blob(b"after");
     device.get_json(&["migrate", "--to", &primaries.join(",")]);

@@ -1,7 +1,7 @@
 //! Random operations of three users with two devices each, against a model of which text belongs to which file.
 //!
-//! Any operation may crash between two appends and is then repeated. A `share` may also be abandoned, or wait while the
-//! user's other device changes files. `SHARE_MODEL_SEEDS=START..END` selects other seeds.
+//! Any operation may crash between two appends and is then repeated. A `share` may also be abandoned and attach its folder
+//! late, or wait while the user's other device changes files. `SHARE_MODEL_SEEDS=START..END` selects other seeds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::interleave;
-use crate::support::parse_path;
+use crate::support::{Device, MemoryLog, parse_path};
 use crate::users::{TestNetwork, User, UserDevice};
 
 const USER_COUNT: usize = 3;
@@ -48,8 +48,19 @@ enum Operation {
     Collect(Option<u32>),
 }
 
+/// An abandoned `share`, whose failed append the vault saves after `remaining_step_count` steps.
+struct AbandonedShare {
+    user: usize,
+    path: VaultPath,
+    log: MemoryLog,
+    remaining_step_count: usize,
+}
+
 struct Model {
     random: StdRng,
+    /// Draws only the delays of `abandoned_shares`.
+    delay_random: StdRng,
+    abandoned_shares: Vec<AbandonedShare>,
     users: Vec<User>,
     devices: Vec<Vec<UserDevice>>,
     buckets: Vec<Bucket>,
@@ -100,7 +111,8 @@ impl Model {
         }
         let buckets = (0..USER_COUNT).map(|owner| Bucket { owner, ..Bucket::default() }).collect();
         let (random, trace) = (StdRng::seed_from_u64(seed), vec![format!("seed {seed}")]);
-        Self { random, users, devices, buckets, write_count: 0, texts: Default::default(), trace }
+        let (delay_random, (abandoned_shares, texts)) = (StdRng::seed_from_u64(!seed), Default::default());
+        Self { random, delay_random, abandoned_shares, users, devices, buckets, write_count: 0, texts, trace }
     }
 
     /// Returns the bucket and the inner path. A folder's own directory is the vault's.
@@ -338,8 +350,11 @@ impl Model {
         let result = if is_abandoned {
             device.device.log.fail_after(index);
             let result = Box::pin(device.create_share(&path)).await;
-            // The append that has failed is lost. It could otherwise attach the folder at a later step.
-            let home = self.devices[user].remove(0).device.home;
+            let Device { home, log, .. } = self.devices[user].remove(0).device;
+            if log.has_failed_blobs() {
+                let remaining_step_count = self.delay_random.random_range(0..16);
+                self.abandoned_shares.push(AbandonedShare { user, path: path.clone(), log, remaining_step_count });
+            }
             let device = self.users[user].open_device_with(&self.users[user].bucket.phrase, home).await;
             self.devices[user].insert(0, device);
             result
@@ -367,6 +382,27 @@ impl Model {
             device.vault().refresh().await.unwrap();
             device.attach_empty_directory(&attachment.share, &member_path, true).await.unwrap();
             self.attach_folder(member, member_path, self.buckets.len() - 1);
+        }
+    }
+
+    /// Saves the failed appends that are due. The vault may reject a late `Attach`, but must lose nothing if it accepts one.
+    async fn save_late_appends(&mut self) {
+        let due = Vec::from_iter(self.abandoned_shares.extract_if(.., |share| share.remaining_step_count == 0));
+        self.abandoned_shares.iter_mut().for_each(|share| share.remaining_step_count -= 1);
+        for AbandonedShare { user, path, log, .. } in due {
+            // The model has no folder without a directory, which an `Attach` of a removed empty one would create.
+            if !self.buckets[user].directories.contains(&path) {
+                continue;
+            }
+            log.save_failed_blobs();
+            let vault = self.devices[user][0].vault();
+            vault.refresh().await.unwrap();
+            let is_attached = !self.buckets[user].folders.contains_key(&path)
+                && vault.list_shares().iter().any(|attachment| attachment.path == path);
+            self.trace.push(format!("user {user}: late append of share {path}, attached {is_attached}"));
+            if is_attached {
+                self.apply_share(user, &path);
+            }
         }
     }
 
@@ -422,12 +458,14 @@ impl Drop for Model {
 async fn each_user_has_exactly_the_files_and_versions_of_the_model() {
     let seeds = std::env::var("SHARE_MODEL_SEEDS").unwrap_or("0..4".into());
     let (start, end) = seeds.split_once("..").unwrap();
-    for seed in start.parse().unwrap()..end.parse().unwrap() {
+    // Seed 270 has a late `Attach`.
+    for seed in (start.parse().unwrap()..end.parse().unwrap()).chain([270]) {
         let mut model = Model::new(seed).await;
         for step in 0..STEP_COUNT {
             // One user has most operations, so that they meet.
             let user = model.random.random_range(0..2 * USER_COUNT).saturating_sub(USER_COUNT);
             model.run_step(user).await;
+            model.save_late_appends().await;
             for user in 0..USER_COUNT {
                 model.leave_deleted_folders(user).await;
             }

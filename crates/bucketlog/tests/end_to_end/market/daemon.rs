@@ -155,21 +155,35 @@ fn fund_bucket(market: &Market, bucket: &Value, options: &[&str]) {
     market.treasury.get_stdout(&arguments, bucket.as_str().unwrap().as_bytes());
 }
 
-#[test]
-fn daemon_spends_a_short_budget_on_the_buckets_that_end_first() {
+/// A day costs 0.04 credits, and 4.1 are spent. `options` must leave the renewals 4.5045 credits, which pays for 10 more days
+/// and for no whole term. Returns the response to a later sign-up.
+fn check_short_budget(options: &[&str]) -> (u16, Value) {
     let market = start_market(3);
     let _users: [User; 3] = sign_up_users(&market);
     fund_bucket(&market, &list_buckets(&market, &["--no-usage"])[0]["bucket"], &["--term", "40d"]);
     fund_bucket(&market, &list_buckets(&market, &["--no-usage"])[1]["bucket"], &["--term", "32d"]);
-    // A day costs 0.04 credits, and 4.1 are spent. The rest of the renewals' 66% pays for 10 days, and for no whole term.
-    let daemon = Daemon::start(&market, &["--daily-budget", "6.825", "--term", "360d", "--samples", "0"]);
+    let daemon = Daemon::start(&market, &[options, &["--term", "360d", "--samples", "0"]].concat());
     let failure = daemon.wait_for_failure();
     assert!(failure.contains("--daily-budget") && failure.contains("3 buckets"), "{failure}");
     let days = list_remaining_days(&market);
     assert!(days[0] == 39 && days[1] == days[2] && (35..=36).contains(&days[1]), "{days:?}");
-    let request = market.cluster.create_user().get_stdout(&["init", "--request"], b"");
-    let (status, body) = daemon.post_body("/sign-ups", &request);
+    let cost = get_net_payment(&market, "storage");
+    assert!((Credits::from_millis(4500)..=Credits::from_millis(9009) / 2).contains(&cost), "{cost}");
+    daemon.post_body("/sign-ups", &market.cluster.create_user().get_stdout(&["init", "--request"], b""))
+}
+
+#[test]
+fn daemon_spends_a_short_budget_on_the_buckets_that_end_first() {
+    // Renewals that can wait take 66% of the budget.
+    let (status, body) = check_short_budget(&["--daily-budget", "6.825"]);
     assert_eq!((status, &body["rejected"]), (200, &json!([])), "{body}");
+}
+
+#[test]
+fn urgent_renewals_exhaust_a_short_budget_on_the_buckets_that_end_first() {
+    // Every term ends within two intervals, so the renewals take all but the disputes' 1%.
+    let (status, body) = check_short_budget(&["--daily-budget", "4.55", "--interval", "30d"]);
+    assert_eq!(status, 402, "{body}");
 }
 
 #[test]

@@ -36,8 +36,8 @@ fn requested_folder_gets_the_prepaid_term_and_the_current_delegation_of_its_vaul
     let folder = submit_request(&market, &request)[0].take();
     assert_eq!(get_listed_bucket(&market, &folder)["paid_until_ms"], vault["limits"]["paid_until_ms"]);
 
-    // The company's later payment for the vault alone is not the user's to match.
-    let arguments = build_arguments(&["fund", "-", "--term", "300d"]);
+    // The company's later payment for the vault alone is not the user's to match. The folder has 39% of that term.
+    let arguments = build_arguments(&["fund", "-", "--term", "230d"]);
     market.treasury.get_stdout(&arguments, vault["bucket"].as_str().unwrap().as_bytes());
     user.assert_failure(&["share", "docs", &get_identity(&member)], b"", 1, "share --request");
     submit_request(&market, &request);
@@ -50,6 +50,20 @@ fn requested_folder_gets_the_prepaid_term_and_the_current_delegation_of_its_vaul
         "{limits}"
     );
     assert_eq!(listed["manager"], Value::Null);
+}
+
+#[test]
+fn requested_folder_with_41_percent_of_its_vaults_term_needs_no_further_payment() {
+    let market = start_market(3);
+    let [user, member] = sign_up_users(&market);
+    run_as_company(&market, &["renew", "--term", "90d"]);
+    user.get_stdout(&["put", "-", "docs/note"], b"note");
+    let folder = submit_request(&market, &user.get_stdout(&["share", "docs", "--request"], b""))[0].take();
+    let (vault, listed) = (user.get_json(&["status"]), get_listed_bucket(&market, &folder));
+    let arguments = build_arguments(&["fund", "-", "--term", "220d"]);
+    market.treasury.get_stdout(&arguments, vault["bucket"].as_str().unwrap().as_bytes());
+    user.get_json(&["share", "docs", &get_identity(&member)]);
+    assert_eq!(get_listed_bucket(&market, &folder)["paid_until_ms"], listed["paid_until_ms"]);
 }
 
 #[test]

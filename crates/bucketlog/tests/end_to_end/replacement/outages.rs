@@ -22,6 +22,9 @@ fn bucket_that_the_ledger_has_replaced_confirms_no_write_when_it_returns_during_
     // Only one primary can restart without the ledger.
     cluster.kill_node(&primaries[0]);
     cluster.cluster.signal_node(&primaries[1], Signal::STOP).unwrap();
+    // This ends the paused primary's feed, so its socket cannot receive the fence.
+    cluster.kill_node("ledger-0");
+    block_on(cluster.cluster.start_node("ledger-0")).unwrap();
     let destination = list_other_providers(&user, &primaries).join(",");
     user.assert_failure(&["import", "outdated", "--providers", &destination], b"", 1, "export --salvage");
     user.get_json(&["import", "archive", "--providers", &destination]);
