@@ -12,7 +12,7 @@ Status: fixed if an upper bound of the missed live blobs fits, and otherwise ope
 so it falls as fast as the free space. If several copies share the reserve, the last one to take a range therefore still fits, finishes, and frees space. The rule for a range that ends the copy is the case without later ones.
 
 With that alone, the script passed 2 of 5 runs. The first half was decided by a flag of the last check of the free space, and a copy could append the whole reserve before the next one.
-`has_rewrite_reserve` now subtracts the records since that check.
+`has_rewrite_reserve` now subtracts the records since that check, and the script then passed 5 of 5.
 
 **Open.** Checkpoints count only the whole bucket's live bytes. If the provider's own copy has many, and many missed blobs are deleted, the bound is too high although the rest would fit.
 

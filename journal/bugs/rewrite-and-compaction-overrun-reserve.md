@@ -16,7 +16,7 @@ Status: fixed for the new segments of a provider without bulk disks, and otherwi
 Those two fixes left 16 to 26 failed commands in each of three runs, though no `ENOSPC`. Compaction copies what a segment keeps, and segments of 17 MB did not fit into 4 to 5 MB. So deletions freed nothing, and each used more of the reserve.
 
 **The third fix.** Without bulk disks, a segment ends at 3/16 of `min_free_bytes`, so its compaction fits into the quarter that deletions leave. The least garbage of a segment on a full disk shrinks with it, because 1 MiB was a third of such a segment.
-In one run of 150 s each, 20 of 143 `rm`s failed before the shorter segments, and 0 of 128 with them.
+In one run of 150 s each, 20 of 143 `rm`s failed before the shorter segments, 0 of 128 with them, and 0 of 136 with the lower threshold too.
 
 **Open.** A segment can still exceed the free space if an earlier release wrote it, if the provider has bulk disks and all are full, or if another program fills the disk. Nothing is lost.
 

@@ -10,5 +10,6 @@ Status: fixed. It affected only a test, and showed once in CI.
 
 An independent model-run review agreed with the cause. However, the helper had two other callers, and would have hidden a fault that is never injected.
 Now only the learner's crashes accept an absent directory, and the test requires that at least one of them deletes it.
+As 30 copies on 4 cores at a load average of 1,100, none had ended after six minutes, and 10 had a panic. That run was aborted, and the cause of those panics is unknown.
 
 **Cost.** None.
