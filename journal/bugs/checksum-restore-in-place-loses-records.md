@@ -1,21 +1,23 @@
-# Two restorations of a ledger disk in place are not recognized
+# A restoration in place that skips equal files was not recognized
 
-Status: open. Rank 1. Found by an independent model-run test of [the fix for other restorations in place](ledger-disk-restored-in-place-loses-records.md). Neither is a regression.
+Status: fixed, except for backups of release 0.4. Rank 1. Found by an independent model-run test of [the fix for other restorations in place](ledger-disk-restored-in-place-loses-records.md).
 
-**Symptom.** Every node's `data/` is overwritten with a backup. The ledger starts by itself without the later records.
+**Symptom.** Every node's `data/` is overwritten with `rsync -rc --inplace` or `rclone sync --checksum`. The ledger started by itself without the later records.
 
-| Restoration | Cause |
+**Cause.** `voter` and `timestamp` were always empty, so a tool that compares contents never touched them.
+
+**Fix.** `timestamp` holds its own creation time, with a checksum. A backup therefore has other contents, and however they are written back, they name another time than the file's.
+A power loss leaves the file empty, torn or absent, which is no alarm.
+
+| Option | Outcome |
 |---|---|
-| It skips files with equal contents, as `rsync -rc --inplace` and `rclone sync --checksum` do. | `voter` and `timestamp` are always empty, so it never touches them. |
-| It keeps the times, the backup is of a running node of 0.4, and that node has not started since. | Release 0.4 has no `timestamp`, and recreates `voter` only at a start. |
+| Compare the modification time of `committed` with the creation of `timestamp` | Rejected on paper. A failed recreation, a clock step or a power loss would be a false alarm. |
+| Put the creation time into the file's name | Rejected on paper. More backups of a running node would fail on a vanished file. |
+| Treat a `voter` that is newer than the last entry as a copy, if there is no commit file | Rejected on paper. A node of 0.4 that stops just after its start looks the same, so an ordinary upgrade would need an accepted loss. |
 
-**The second has no fix.** The files equal those of a crash at the backup followed by `chown`, after which the upgraded ledger must start.
+**Still open.** A backup of 0.4 has no `timestamp`. It goes unnoticed if the tool skips equal files and deletes the newer ones. It also does if the tool keeps the times, and the backup is of the node's last run.
+The files then equal those of a crash of 0.4, followed at most by `chown`, after which the upgraded ledger must start. These cases need release 0.4, so they have no script.
 
-**The first was not attempted,** because it was found too late to test a fix for false alarms.
+**Cost.** Each recreation writes a few bytes, without a sync.
 
-| Option | On paper |
-|---|---|
-| Compare the modification time of `committed` with the creation of `timestamp` | A failed recreation, a clock step or a power loss would be a false alarm. |
-| Put the file's creation time into its name | The backup's name would reappear with another creation time, which no crash causes. It changes the stored layout, and a frequent rename makes backups of a running node fail. |
-
-**Test** `tests/known-bugs/1-ledger/checksum-restore-in-place-loses-records.py`, an expected failure for the first. The second needs release 0.4.
+**Tests.** `log_is_a_copy_only_with_the_whole_contents_of_an_earlier_timestamp`, and [the original script](../../tests/known-bugs/fixed/checksum-restore-in-place-loses-records.py), which fails without the fix.

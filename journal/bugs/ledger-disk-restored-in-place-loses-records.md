@@ -7,9 +7,9 @@ Status: fixed, except for a backup of a node's last 250 ms, and [two later varia
 **Cause.** [The detection of copies](restored-ledger-disks-lose-records.md) needed a new file, or a change time that differs from the modification time. `cp -r` leaves neither. `cp -a` leaves the second, which
 a `chown` without effect leaves too, so it counts only if another disk is absent or empty.
 
-**Fix.** A node only creates the empty files `voter` and `timestamp`, so their modification times equal their creation times. `cp -r` makes the first later. `cp -a` makes it earlier if the file has been recreated since the backup.
-So `voter` is recreated at each start, and `timestamp` every 250 ms. The disk is a copy if either has unequal times, unless a new file on that file system has them too.
-Both times are set at one instant, so no crash, power loss, clock step, `chown` or link separates them.
+**Fix.** A node only creates the empty file `voter`, anew at each start, so its modification time equals its creation time. `cp -r` makes the first later, and `cp -a` makes it earlier if the node has started since the backup.
+The disk is a copy if the times differ, unless a new file on that file system has unequal ones too. Both are set at one instant, so no crash, power loss, clock step, `chown` or link separates them.
+For a backup of the last run, the node recreates `timestamp` every 250 ms. That file was first empty too, and [now holds its creation time](checksum-restore-in-place-loses-records.md).
 
 | Option | Outcome |
 |---|---|

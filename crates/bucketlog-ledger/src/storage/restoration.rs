@@ -4,14 +4,14 @@
 //! files, and a backup from before that file existed. See `journal/bugs/ledger-disk-restored-in-place-loses-records.md`.
 
 use std::fs::{self, File, Metadata};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use super::files::{allow_missing, list_numbered_files};
+use super::files::{allow_missing, append_frame, list_numbered_files, read_frame};
 use super::segments::MARKER_NAME;
 
-/// An empty file that a voter keeps recreating, so that a backup of a running node has an earlier one. It may be absent.
+/// A file that holds its own creation time. A voter keeps recreating it, so a backup has other contents. It may be absent.
 const TIMESTAMP_NAME: &str = "timestamp";
 
 /// The directory of a log.
@@ -19,31 +19,42 @@ const TIMESTAMP_NAME: &str = "timestamp";
 pub struct LogDirectory(pub PathBuf);
 
 impl LogDirectory {
-    /// Blocks. The file needs no sync, because an earlier or absent one only detects less.
+    /// Blocks. The file needs no sync, because an earlier, torn or absent one only detects less.
     pub fn renew_timestamp(&self) -> io::Result<()> {
-        recreate_file(&self.0.join(TIMESTAMP_NAME)).map(drop)
+        let (mut file, mut frame) = (recreate_file(&self.0.join(TIMESTAMP_NAME))?, Vec::new());
+        append_frame(&mut frame, &get_creation_time(&file.metadata()?).map(|time| time.as_nanos()));
+        file.write_all(&frame)
     }
 
-    /// Returns true if a file that the node only creates has a modification time other than its creation time.
-    ///
-    /// A restoration sets it either to the present, or to the creation time of the file in the backup.
+    /// Returns true if the timestamp file or the marker was overwritten.
     pub fn has_rewritten_file(&self) -> io::Result<bool> {
-        for name in [MARKER_NAME, TIMESTAMP_NAME] {
-            if allow_missing(fs::metadata(self.0.join(name)))?.is_some_and(|metadata| is_rewritten(&metadata)) {
-                // Some file systems store the two times with different precisions.
-                let probe_path = self.0.join("probe");
-                let probe = recreate_file(&probe_path)?.metadata()?;
-                return fs::remove_file(probe_path).map(|()| !is_rewritten(&probe));
-            }
+        Ok(self.has_foreign_timestamp()? || self.has_rewritten_marker()?)
+    }
+
+    fn has_foreign_timestamp(&self) -> io::Result<bool> {
+        let path = self.0.join(TIMESTAMP_NAME);
+        let Some(bytes) = allow_missing(fs::read(&path))? else { return Ok(false) };
+        let stored_ns = read_frame::<Option<u128>>(&bytes).and_then(|(time_ns, _)| time_ns);
+        let current_time = get_creation_time(&fs::metadata(path)?);
+        Ok(stored_ns.zip(current_time).is_some_and(|(stored_ns, time)| stored_ns != time.as_nanos()))
+    }
+
+    /// The node only creates the marker. A restoration sets its modification time either to the present, or to the creation
+    /// time of the file in the backup.
+    fn has_rewritten_marker(&self) -> io::Result<bool> {
+        if !allow_missing(fs::metadata(self.0.join(MARKER_NAME)))?.is_some_and(|metadata| is_rewritten(&metadata)) {
+            return Ok(false);
         }
-        Ok(false)
+        // Some file systems store the two times with different precisions.
+        let probe_path = self.0.join("probe");
+        let probe = recreate_file(&probe_path)?.metadata()?;
+        fs::remove_file(probe_path).map(|()| !is_rewritten(&probe))
     }
 
     /// Returns true if even the oldest segment was created after `time_ms`.
     pub fn is_created_after(&self, time_ms: u64) -> io::Result<bool> {
         let Some(number) = list_numbered_files(&self.0)?.into_iter().next() else { return Ok(false) };
-        let creation_time = fs::metadata(self.0.join(number.to_string()))?.created().ok();
-        Ok(creation_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok()) > Some(Duration::from_millis(time_ms)))
+        Ok(get_creation_time(&fs::metadata(self.0.join(number.to_string()))?) > Some(Duration::from_millis(time_ms)))
     }
 }
 
@@ -52,8 +63,12 @@ fn recreate_file(path: &Path) -> io::Result<File> {
     File::create_new(path)
 }
 
+/// Returns the time since the Unix epoch. A file system without creation times may report 0.
+fn get_creation_time(metadata: &Metadata) -> Option<Duration> {
+    metadata.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|time| !time.is_zero())
+}
+
 fn is_rewritten(metadata: &Metadata) -> bool {
-    // A file system without creation times may report 0.
-    let creation_time = metadata.created().ok().filter(|time| *time > UNIX_EPOCH);
-    metadata.len() == 0 && creation_time.is_some() && creation_time != metadata.modified().ok()
+    metadata.len() == 0
+        && get_creation_time(metadata).is_some_and(|time| Some(UNIX_EPOCH + time) != metadata.modified().ok())
 }

@@ -287,6 +287,32 @@ async fn log_of_an_earlier_release_beside_a_commit_file_is_a_copy() {
 }
 
 #[tokio::test]
+async fn log_is_a_copy_only_with_the_whole_contents_of_an_earlier_timestamp() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("raft/log/timestamp");
+    let renew_timestamp = async |storage: Storage| {
+        let log_directory = &storage.log.directory;
+        log_directory.renew_timestamp().unwrap();
+        let earlier_bytes = fs::read(&path).unwrap();
+        assert!(!earlier_bytes.is_empty());
+        // File times advance in steps.
+        while fs::read(&path).unwrap() == earlier_bytes {
+            log_directory.renew_timestamp().unwrap();
+        }
+        earlier_bytes
+    };
+    let earlier_bytes = open_storage(directory.path(), renew_timestamp).await.unwrap();
+    // A power loss can leave a part of the contents, or zeros.
+    let bytes = fs::read(&path).unwrap();
+    for contents in [&bytes[..], &[], &bytes[..bytes.len() - 1], &vec![0; bytes.len()]] {
+        fs::write(&path, contents).unwrap();
+        assert_eq!(get_origin(directory.path()).await, FileOrigin::Original);
+    }
+    fs::write(&path, earlier_bytes).unwrap();
+    assert_eq!(get_origin(directory.path()).await, FileOrigin::Copied);
+}
+
+#[tokio::test]
 async fn marker_is_original_after_its_creation_was_interrupted() {
     let directory = tempfile::tempdir().unwrap();
     let temporary_path = directory.path().join("raft/log/voter.temporary");

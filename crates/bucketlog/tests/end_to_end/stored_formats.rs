@@ -29,13 +29,13 @@ pub fn create_user() -> User {
     user
 }
 
-/// Gives each empty file in a ledger node's `log_directory` equal creation and modification times, as the node does.
+/// Recreates the empty marker in a ledger node's `log_directory`, and removes the timestamp, so that neither shows a copy.
 pub fn recreate_empty_files(log_directory: &Path) {
-    for path in ["voter", "timestamp"].map(|name| log_directory.join(name)) {
-        if path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
-            fs::remove_file(&path).and_then(|()| File::create_new(path)).unwrap();
-        }
+    let path = log_directory.join("voter");
+    if path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
+        fs::remove_file(&path).and_then(|()| File::create_new(path)).unwrap();
     }
+    fs::remove_file(log_directory.join("timestamp")).ok();
 }
 
 /// Makes the extracted log of an earlier release count as the original, so that it is upgraded without an accepted loss.
