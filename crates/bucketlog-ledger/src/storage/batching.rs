@@ -19,10 +19,11 @@ use crate::state::{RowVisitor, Store, StoreError, View};
 const MIN_ROWS_PER_THREAD: usize = 64;
 const MAX_THREAD_COUNT: usize = 4;
 
-static THREAD_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+/// `None` if the task limit allowed no such pool at the first large batch.
+static THREAD_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_THREAD_COUNT));
     let builder = ThreadPoolBuilder::new().num_threads(thread_count).thread_name(|_| "ledger-rows".to_owned());
-    builder.build().expect("the process can start threads")
+    builder.build().inspect_err(|error| tracing::warn!(%error, "storing rows serially; raise the task limit")).ok()
 });
 
 /// The only writer of `tree`.
@@ -92,8 +93,10 @@ impl Store for BatchingStore {
 }
 
 fn map_in_parallel<T: Send, U: Send>(items: Vec<T>, map_item: impl Fn(T) -> U + Send + Sync) -> Vec<U> {
-    if items.len() < 2 * MIN_ROWS_PER_THREAD {
-        return items.into_iter().map(map_item).collect();
+    if items.len() >= 2 * MIN_ROWS_PER_THREAD
+        && let Some(pool) = &*THREAD_POOL
+    {
+        return pool.install(|| items.into_par_iter().with_min_len(MIN_ROWS_PER_THREAD).map(map_item).collect());
     }
-    THREAD_POOL.install(|| items.into_par_iter().with_min_len(MIN_ROWS_PER_THREAD).map(map_item).collect())
+    items.into_iter().map(map_item).collect()
 }
