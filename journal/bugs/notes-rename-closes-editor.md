@@ -1,15 +1,11 @@
-# A rename on another device closed the note in which the user typed
+# A rename on another device closes the note in which the user types
 
-Status: fixed for a rename within a notebook. Rank 4. Found by an independent model-run test.
+Status: open. Rank 4. Found by an independent model-run test.
 
-**Symptom.** The editor closed, and the following keystrokes went to the field for a new title.
+**Symptom.** The editor closes, and the following keystrokes go to the field for a new title.
 
-**Cause.** The editor took an unlisted path for a removal.
+**Cause.** The editor takes an unlisted path for a removal, and the SDK does not report a document's current path.
 
-**Fix.** If exactly one new note of the same notebook has the editor's text, the editor continues under that title.
+**Attempt.** In 0a238d61, the editor continued under the title of the only new note of its notebook with the same text. That [dropped typed text](notes-drops-keystrokes-after-unlinked-rename.md) whenever the document did not follow the same rename, so it was undone.
 
-**Limit.** A note that moves to another notebook, or whose notebook is renamed, still closes. Equal text does not prove that the other note is the same, and it may have other readers.
-
-**Cost.** One listing of the notebook when the open note disappears.
-
-**Test.** `check_rename_of_the_open_note` in `check_notes_interactions.py`. It failed without the fix.
+**Test.** `check_known_bug_rename_closes_the_open_note` in `check_notes_interactions.py`, an expected failure.

@@ -355,6 +355,9 @@ impl Change {
                     uploaded.get(hash).copied().filter(is_open).or_else(|| catalog.chunks.get_reusable_location(hash))
                 };
                 let locations = node.chunks().iter().map(locate).collect::<Option<_>>()?;
+                // Replay would remove the conflict copy of `base`. Such a base is outdated, so it has no other effect.
+                let has_copy = || catalog.list_conflict_copies(&path).any(|(_, copy)| copy.source_number == base);
+                let base = base.filter(|_| !(edit.is_some_and(EditId::is_substitution) && has_copy()));
                 Operation::Write { path, base, node, locations, edit }
             }
             Self::Remove { path, base } => Operation::Remove { path, base },

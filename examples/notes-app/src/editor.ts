@@ -10,8 +10,7 @@ const AUTOSAVE_DELAY_MS = 400;
 const RETRY_DELAY_MS = 2000;
 
 export class Editor {
-  /** It changes when the note is renamed. */
-  path: string;
+  readonly path: string;
   /** An element that several notes share would carry its undo stack from one note into the next. */
   readonly textArea = Object.assign(createElement("textarea"), { id: "text", placeholder: "Loading…" });
   /** The state of the text that is shown, or undefined once the note is removed. */
@@ -19,7 +18,6 @@ export class Editor {
   readonly #session: Session;
   readonly #createsNote: boolean;
   readonly #reportState: () => void;
-  readonly #findRenamedPath: (contentId: string) => Promise<string | undefined>;
   /** It has the version on which the shown text is based. Until it is loaded, the text area has only the typed text. */
   #document: VaultDocument | undefined;
   #loading: Promise<void> | undefined;
@@ -37,18 +35,11 @@ export class Editor {
   #phase: "new" | "open" | "closed" = "new";
 
   /** With `createsNote`, a missing note is created. The editor accepts keystrokes at once, and reads nothing before `open`. */
-  constructor(
-    session: Session,
-    path: string,
-    createsNote: boolean,
-    reportState: () => void,
-    findRenamedPath: (contentId: string) => Promise<string | undefined>,
-  ) {
+  constructor(session: Session, path: string, createsNote: boolean, reportState: () => void) {
     this.#session = session;
     this.path = path;
     this.#createsNote = createsNote;
     this.#reportState = reportState;
-    this.#findRenamedPath = findRenamedPath;
     this.textArea.setAttribute("aria-labelledby", "title");
     this.textArea.ariaBusy = "true";
     this.textArea.oninput = () => this.#recordEdit();
@@ -130,7 +121,7 @@ export class Editor {
     }
     const document = await this.#session.openDocument(path);
     const hasSameText = (await document.getContentId()) === (await previous.getContentId());
-    if (hasSameText && previous === this.#document && path === this.path && editCount === this.#editCount) {
+    if (hasSameText && previous === this.#document && editCount === this.#editCount) {
       this.#document = document;
     }
   }
@@ -211,13 +202,7 @@ export class Editor {
     while (!isOutdated()) {
       const listed = (await this.#session.listDocuments(this.path)).find(({ path }) => path === this.path);
       const shownId = await this.#document?.getContentId();
-      const renamedPath =
-        listed === undefined && shownId !== undefined ? await this.#findRenamedPath(shownId) : undefined;
-      if (renamedPath !== undefined && !isOutdated()) {
-        this.path = renamedPath;
-        this.#reportState();
-        continue;
-      } else if (listed?.contentId === undefined || listed.contentId === shownId) {
+      if (listed?.contentId === undefined || listed.contentId === shownId) {
         if (!isOutdated()) {
           this.#setState(listed?.contentId === undefined ? undefined : listed.state);
         }

@@ -69,10 +69,6 @@ export function bindNotes(session: Session): void {
   /** It also has the previous editors, until their text is stored. */
   const editors = new Set<Editor>();
   let lastSwitch = Promise.resolve();
-  /** The paths of the last listing that had the open note. */
-  let earlierPaths = new Set<string>();
-  /** The path that the title and the attachments are of. */
-  let shownPath: string | undefined;
   let notebookKey = "";
 
   const getRestriction = (notePath: string): Restriction | undefined => {
@@ -103,29 +99,7 @@ export function bindNotes(session: Session): void {
   };
   const listPaths = (): string[] => notes.filter(({ contentId }) => contentId !== undefined).map(({ path }) => path);
 
-  /** Only a new note in the same notebook counts, because it has the same readers. */
-  const findRenamedPath = async (contentId: string): Promise<string | undefined> => {
-    const directory = getDirectory(editor?.path ?? "");
-    const siblings = await session.listDocuments(directory).catch(() => []);
-    const matches = siblings.filter(
-      (note) => note.contentId === contentId && getDirectory(note.path) === directory && !earlierPaths.has(note.path),
-    );
-    return matches.length === 1 ? matches[0]?.path : undefined;
-  };
-
-  const showTitle = (): void => {
-    shownPath = editor?.path;
-    getElement("title", HTMLElement).textContent = getTitle(shownPath ?? "");
-    showAttachments(shownPath);
-  };
-
   const showEditorState = (): void => {
-    if (editor !== undefined && editor.path !== shownPath) {
-      history.replaceState(null, "", toFragment(editor.path));
-      getElement("history", HTMLDialogElement).close();
-      earlierPaths = new Set(listPaths());
-      showTitle();
-    }
     if (editor?.state !== undefined) {
       editor.setLocked(getRestriction(editor.path) !== undefined);
       showState(getElement("state", HTMLElement), editor.state, getRestriction(editor.path));
@@ -151,8 +125,8 @@ export function bindNotes(session: Session): void {
       editor?.textArea ?? Object.assign(createElement("textarea"), { id: "text" }),
     );
     getElement("editor", HTMLElement).hidden = editor === undefined;
-    earlierPaths = new Set(listPaths());
-    showTitle();
+    getElement("title", HTMLElement).textContent = getTitle(editor?.path ?? "");
+    showAttachments(editor?.path);
     showEditorState();
     editor?.textArea.focus();
     pollShares();
@@ -188,8 +162,7 @@ export function bindNotes(session: Session): void {
     if (previous?.path === path) {
       return;
     }
-    const next =
-      path === undefined ? undefined : new Editor(session, path, createsNote, showEditorState, findRenamedPath);
+    const next = path === undefined ? undefined : new Editor(session, path, createsNote, showEditorState);
     editor = next;
     previous?.setLocked(true);
     if (next !== undefined) {
@@ -240,9 +213,6 @@ export function bindNotes(session: Session): void {
   });
   void watchListing(session, NOTES_ROOT, (documents) => {
     notes = documents.filter(({ path }) => isNotePath(path));
-    if (notes.some(({ path }) => path === editor?.path)) {
-      earlierPaths = new Set(listPaths());
-    }
     const previousKey = notebookKey;
     notebookKey = JSON.stringify([...new Set(notes.map(({ path }) => getDirectory(path)))].sort());
     if (notebookKey !== previousKey) {

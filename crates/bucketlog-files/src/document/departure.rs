@@ -56,8 +56,8 @@ impl Vault {
         self.may_have_own_entry(numbers, scope).await
     }
 
-    /// Returns true if the file of `state` was renamed in this shared folder, and the user may have taken out the one that got
-    /// its path.
+    /// Returns true if the file of `state` was renamed in this shared folder, and the user may have taken out one that got
+    /// any of its former paths.
     pub(super) async fn is_possible_successor_departure(&self, state: &EditorState) -> Result<bool> {
         let (scope, start) = (self.0.get_queue()?.scope.as_ref(), state.get_own_location());
         let is_renamed = start.presence == Presence::Stored && start.path != state.location.path;
@@ -74,13 +74,15 @@ impl Vault {
     }
 
     /// Returns true if the user may have taken the file of `state` out of this shared folder, and given its path to another.
-    pub(super) async fn is_possible_substitution(&self, state: &EditorState) -> Result<bool> {
+    /// It searches the other buckets for a copy only if the edit `has_conflict`.
+    pub(super) async fn is_possible_substitution(&self, state: &EditorState, has_conflict: bool) -> Result<bool> {
         let (scope, start) = (self.0.get_queue()?.scope.as_ref(), state.get_own_location());
         let is_stored = |scope: &&ShareScope| start.share == Some(scope.id) && start.presence == Presence::Stored;
         let Some(scope) = scope.filter(is_stored) else { return Ok(false) };
         self.refresh_history().await?;
         let mut file = self.0.state.read().catalog.list_file_versions(start);
         let overwrites = &mut file.overwrites;
+        overwrites.retain(|overwrite| has_conflict || overwrite.is_possible_substitution);
         let get_device = |overwrite: &Overwrite| overwrite.writer.map(|(device, _)| device);
         // One entry of each known device shows its user.
         let get_writer = |overwrite: &Overwrite| get_device(overwrite).ok_or(overwrite.number);

@@ -254,9 +254,11 @@ impl Vault {
             Some(removal) => self.is_possible_departure(&state, removal).boxed().await?,
             None => false,
         };
+        // A later version with the contents of the base may still be of another file.
+        let has_later_version = base.is_none_or(|number| number > state.get_own_location().version);
         let is_refused = has_left
             || self.is_possible_successor_departure(&state).boxed().await?
-            || base.is_none() && self.is_possible_substitution(&state).boxed().await?;
+            || has_later_version && self.is_possible_substitution(&state, base.is_none()).boxed().await?;
         self.record_refusal(edit, is_refused).boxed().await?;
         if is_refused {
             let path = self.0.to_outer_path(path);

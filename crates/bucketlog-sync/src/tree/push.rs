@@ -196,7 +196,7 @@ impl Pass {
         }
         let list_changes = |trees: &mut Trees, shared: &Shared| {
             let changes = trees.set_intents(shared, plan);
-            let edits = Vec::from_iter(changes.iter().map(|change| trees.create_substitution_id(change)));
+            let edits = Vec::from_iter(changes.iter().map(|change| trees.create_substitution_id(shared, change)));
             (trees.list_renames(shared, &changes), changes, edits)
         };
         let (renames, changes, edits) = self.run_step(list_changes).await;
@@ -332,11 +332,19 @@ impl Trees {
 
     /// Returns an edit ID if `change` writes another local file than that of its base, which may then have moved anywhere. It
     /// keeps the edits of that file's open documents from the members of a shared folder.
-    fn create_substitution_id(&self, change: &Change) -> Option<EditId> {
-        let Change::Write { path, .. } = change else { return None };
-        let base = self.state.tree.get_base(path).filter(|base| base.content_id != Content::Directory.compute_id())?;
-        let is_same_file =
-            base.local_identity.is_some_and(|identity| has_identity(&self.local.mapping.to_local(path), identity));
+    fn create_substitution_id(&self, shared: &Shared, change: &Change) -> Option<EditId> {
+        let Change::Write { path, base: remote_base, .. } = change else { return None };
+        let is_same_file = match self.state.tree.get_base(path) {
+            Some(base) if base.content_id == Content::Directory.compute_id() => return None,
+            Some(base) => {
+                base.local_identity.is_some_and(|identity| has_identity(&self.local.mapping.to_local(path), identity))
+            }
+            // The files of a replaced directory have no bases, and conflict with the remote ones.
+            None => {
+                shared.state.read().catalog.get_current(path).filter(|(_, node)| !node.is_directory())?;
+                remote_base.is_some()
+            }
+        };
         // With an edit ID, replay could remove another path's conflict copy. Editors distrust each write of such a path.
         (!is_same_file && !path.has_ambiguous_conflict_paths()).then(|| EditId::for_substitution(generate_u64()))
     }

@@ -177,9 +177,20 @@ impl Catalog {
         numbers.split_off(&min_number)
     }
 
-    /// Lists the records that have removed or may have substituted a later file at the path of `location`. An editor that keeps a
-    /// backup saves by renaming the file and creating such a successor. It needs the history.
-    pub fn list_successor_removals(&self, location: &Location) -> BTreeSet<u64> {
+    /// Lists the records that have removed or may have substituted a later file at any path that the file of `start`
+    /// has had. An editor that keeps a backup saves by renaming the file and creating such a successor. It needs the history.
+    pub fn list_successor_removals(&self, start: &Location) -> BTreeSet<u64> {
+        let follow_rename = |location: &Location| {
+            let end = *self.list_removals(&location.path, location.version.saturating_add(1)).first()?;
+            let next = self.follow_path_until(location, end, |_| false);
+            (next.presence == Presence::Stored && next.version > location.version).then_some(next)
+        };
+        let locations = std::iter::successors(Some(start.clone()), follow_rename);
+        locations.flat_map(|location| self.list_successor_removals_at(&location)).collect()
+    }
+
+    /// Like [`Self::list_successor_removals`], for the path of `location` only.
+    fn list_successor_removals_at(&self, location: &Location) -> BTreeSet<u64> {
         let transitions = self.list_transitions(&location.path);
         let creations = transitions.windows(2).filter(|pair| pair[0].0 > location.version && !pair[0].1 && pair[1].1);
         let list_numbers = |pair: &[(u64, bool)]| {

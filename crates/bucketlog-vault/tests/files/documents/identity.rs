@@ -1271,6 +1271,110 @@ async fn edit_fails_after_a_members_rename_without_a_link_and_the_users_removal(
     }
 }
 
+#[tokio::test]
+async fn edit_fails_after_a_members_rename_and_save_with_a_backup_and_a_move_out() {
+    for is_moved in [true, false] {
+        let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+        member.rename_path("trip/note", "trip/plan").await;
+        member.rename_path("trip/plan", "trip/backup").await;
+        member.write_text("trip/plan", "member").await;
+        if is_moved {
+            phone.rename_path("trip/plan", "private").await;
+            assert_edit_refused([&laptop, &phone], &mut document, "trip/backup").await;
+        } else {
+            save_text(&laptop, &mut document, "second").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn edit_of_a_substituted_file_fails_after_a_member_has_restored_its_contents() {
+    for is_substituted in [true, false] {
+        let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+        match is_substituted {
+            true => substitute_note(&phone, "mv trip/note ../outside", async {}).await,
+            false => substitute_note(&phone, "true", async {}).await,
+        }
+        refresh_all(&member).await;
+        member.write_text("trip/note", "first").await;
+        if is_substituted {
+            assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+        } else {
+            save_text(&laptop, &mut document, "second").await;
+            assert_eq!(member.read_files().await, ["trip/note=second"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn edit_fails_after_sync_has_substituted_the_directory_of_its_file() {
+    let (_, [laptop, phone], _, mut document) = open_shared_note().await;
+    substitute_note(&phone, "mv trip ../outside; mkdir trip", async {}).await;
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+}
+
+#[tokio::test]
+async fn substitution_keeps_the_conflict_copy_of_its_base() {
+    let (_, [laptop, phone], _) = create_devices().await;
+    laptop.write_text("trip/note", "first").await;
+    let mut document = open_document(&laptop, "trip/note").await;
+    laptop.write_text("trip/note", "base").await;
+    let keep_only_copy = async {
+        save_text(&laptop, &mut document, "second").await;
+        laptop.remove_tree(&parse_path("trip/note")).await.unwrap();
+    };
+    substitute_note(&phone, "mv trip/note ../outside", keep_only_copy).await;
+    let files = laptop.read_files().await;
+    assert!(files.len() == 2 && files[0] == "trip/note=placeholder" && files[1].ends_with("=base"), "{files:?}");
+}
+
+/// Synchronizes the vault of `phone` before `action` and after `script`.
+async fn sync_script(phone: &UserDevice, script: &str, action: impl Future<Output = ()>) {
+    let mut session = NamespaceSyncSession::new(phone, &phone.device.get_path("local"), &VaultPath::default(), false);
+    session.run_sync().await.unwrap().into_result().unwrap();
+    action.await;
+    phone.device.run_script(&format!("cd local; {script}"));
+    session.run_sync().await.unwrap().into_result().unwrap();
+}
+
+/// Queues and flushes an edit of `document`, and asserts that `member` does not read it at `trip/note`.
+async fn assert_edit_hidden(laptop: &UserDevice, member: &UserDevice, document: &mut Document) {
+    document.queue_contents("secret").await.unwrap();
+    laptop.flush_queue().await.unwrap();
+    assert!(!member.read_files().await.contains(&"trip/note=secret".to_owned()), "the member reads the edit");
+}
+
+/// An expected failure: journal/bugs/members-read-edit-after-move-with-concurrent-edit.md.
+#[tokio::test]
+#[should_panic(expected = "the member reads the edit")]
+async fn edit_fails_after_an_outdated_sync_has_moved_its_file_out() {
+    let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+    sync_script(&phone, "mv trip/note private", save_text(&laptop, &mut document, "second")).await;
+    assert_edit_hidden(&laptop, &member, &mut document).await;
+}
+
+/// An expected failure: journal/bugs/members-read-edit-after-substitution-with-equal-contents.md.
+#[tokio::test]
+#[should_panic(expected = "the member reads the edit")]
+async fn edit_fails_after_sync_has_found_its_file_moved_out_and_copied_back() {
+    let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+    sync_script(&phone, "mv trip/note private; cp private trip/note", async {}).await;
+    assert_edit_hidden(&laptop, &member, &mut document).await;
+}
+
+/// An expected failure: journal/bugs/edit-refused-after-save-of-another-note.md.
+#[tokio::test]
+#[should_panic(expected = "out of its shared folder")]
+async fn edit_follows_a_rename_after_an_atomic_save_at_its_former_path() {
+    let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+    phone.rename_path("trip/note", "trip/final").await;
+    phone.write_text("trip/note", "new").await;
+    sync_script(&phone, "printf newer > trip/temporary; mv trip/temporary trip/note", async {}).await;
+    document.queue_contents("second").await.unwrap();
+    laptop.flush_queue().await.unwrap().remove(0).result.unwrap_or_else(|error| panic!("{error}"));
+    assert_eq!(member.read_files().await, ["trip/final=second", "trip/note=newer"]);
+}
+
 /// An expected failure: journal/bugs/edit-after-rename-goes-to-old-name.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the old name has returned")]
