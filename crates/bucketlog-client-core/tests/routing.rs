@@ -9,7 +9,7 @@ use bucketlog_proof::{
     BucketId, BucketRecord, CachingVerifier, Checkpoint, Entry, EntryKind, Genesis, Primaries, PublicKey, ReadNonce,
     SignedEntry, SigningKey, WriteId,
 };
-use bucketlog_protocol::api::Refusal;
+use bucketlog_protocol::api::{QueuedCause, Refusal};
 use bucketlog_protocol::device::{
     Decoded, FrameDecoder, FrameEncoder, MAX_REQUEST_BYTES, Overload, OverloadCause, Request, Response,
 };
@@ -154,6 +154,20 @@ fn lost_request_is_repeated_while_another_primary_keeps_refusing() {
             );
             drop_counts.rotate_left(1);
         }
+    }
+}
+
+#[test]
+fn refusal_is_unconfirmed_while_a_holder_of_the_entry_refuses_handshakes() {
+    for holder_index in 0..3 {
+        let holder = PublicKey([holder_index; 32]);
+        let mut first_refusal = Some(Refusal::Queued { holders: vec![holder], cause: QueuedCause::NoQuorum });
+        let answer_append = |_, _| first_refusal.take().or(Some(Refusal::Unauthorized));
+        let result = run_connections(ONE_APPEND, |index, _| index != usize::from(holder_index), answer_append);
+        assert!(
+            matches!(result, Err(OperationError::UnconfirmedRefusal { provider, .. }) if provider == holder),
+            "holder_index {holder_index}: {result:?}"
+        );
     }
 }
 

@@ -298,6 +298,10 @@ impl ClientCore {
         if !is_refused {
             self.edit_connection(provider_index).cancel_request(request_id);
         }
+        // `record_failure` subtracts the copy of a refused request, but this one was never sent and has added none.
+        if is_refused && phase == Phase::Connecting {
+            operation.record_entry_copy(provider, self.now);
+        }
         if matches!(failure, Failure::Invalid(_)) {
             self.statistics.invalid_reply_count += 1;
             self.providers[provider_index].health.record_fault(Fault::Degraded, self.now);

@@ -30,7 +30,8 @@ impl Client {
 
     /// Replaces the delegation of `owner`'s `bucket`. `None` revokes it, and also voids the one in a sign-up request.
     ///
-    /// A migration that the previous manager has open is aborted. It costs nothing.
+    /// A migration that the previous manager has open is aborted, unless an accepted loss of the ledger may have given
+    /// up its activation. [`Self::get_bucket_status`] then still shows it, and it may finish. The call costs nothing.
     pub async fn set_delegation(
         &self,
         owner: &SigningKey,

@@ -315,6 +315,31 @@ fn consent_resumes_in_the_epoch_of_a_lost_resumption_but_not_in_that_of_another_
     assert_eq!(harness.activate_target(0).primaries, get_primaries([3, 4, 5]));
 }
 
+/// Provider 0 may be a destination of the lost migration, and would send no `ReportInactive` after its release.
+#[test]
+fn former_primary_is_retained_while_the_ledger_awaits_a_lost_activation() {
+    for is_deleted in [false, true] {
+        let mut harness = Harness::with_bucket();
+        accept_loss(&mut harness);
+        let (BucketRecord { bucket, .. }, command) = build_restoration(&harness.get_entry(0).record, [3, 1, 2]);
+        harness.apply_command(&command).unwrap();
+        post_seal(&mut harness);
+        harness.report_step(get_provider(3), MigrationStep::Confirm { bucket, epoch: 1 });
+        harness.run_heartbeats(20_000, &[]);
+        assert_eq!(harness.get_custody(0).retained_count, 1);
+        if is_deleted {
+            let (sender, time_ms) = (get_provider(1), harness.time_ms);
+            let closure = MigrationCommand::RestoreClosure { sender, bucket, time_ms };
+            harness.apply_command(&Command::Migration(closure)).unwrap();
+        } else {
+            for sender in [1, 2].map(get_provider) {
+                harness.report_step(sender, MigrationStep::Resume { bucket, source_epoch: 1, epoch: 3 });
+            }
+        }
+        assert!(harness.get_custody(0).is_empty());
+    }
+}
+
 #[test]
 fn repair_opens_only_once_the_primaries_have_had_time_to_post_their_seals_after_a_loss() {
     let mut harness = Harness::with_bucket();

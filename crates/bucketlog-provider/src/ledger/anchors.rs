@@ -39,7 +39,7 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
     let store = &session.store;
     let backlog = Arc::new(Notify::new());
     session.spawn_task("peer positions", post_peer_positions(session.clone(), backlog.clone()));
-    // `may_have_backlog` holds from a start or a failure until the first anchor that is sealed after it has been posted.
+    // `may_have_backlog` holds from a start, a failure or a delay until the first anchor sealed after it is posted.
     let (mut is_failing, mut may_have_backlog) = (false, true);
     loop {
         let start_time = Instant::now();
@@ -68,10 +68,12 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
             challenges.iter().for_each(|(case, challenge)| audit::start_answer(&session, *case, challenge));
         }
         is_failing = result.is_err();
-        if may_have_backlog && !is_failing && anchor.is_some() {
+        // A submission retries, so it succeeds after an outage that is shorter than its timeout.
+        let is_delayed = start_time.elapsed() > ANCHOR_INTERVAL;
+        if (may_have_backlog || is_delayed) && !is_failing && anchor.is_some() {
             backlog.notify_one();
         }
-        may_have_backlog = is_failing || (may_have_backlog && is_repeated);
+        may_have_backlog = is_failing || is_delayed || (may_have_backlog && is_repeated);
         if !is_failing && !is_empty {
             session.position_claim.confirm_claim(store)?;
         }

@@ -167,6 +167,35 @@ async fn ledger_refuses_the_snapshot_of_a_primary_whose_checkpoint_only_its_peer
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn ledger_gets_the_position_of_a_stopped_peer_after_an_outage_in_which_no_anchor_fails() {
+    let mut cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), "old").await;
+    for key in &cluster.keys {
+        let get_position = async || cluster.ledger.get_provider(key.public_key()).await.ok()??.position;
+        wait_until("the ledger has a position", get_position).await;
+    }
+    cluster.stop_ledger();
+    let blob = vec![2; 500_000];
+    bucket.append_blob(&cluster.connect_provider(0), blob.clone()).await;
+    cluster.wait_for_metric(0, "entries", 2).await;
+    [1, 2].into_iter().for_each(|index| cluster.stop_provider(index));
+    // The outage delays an anchor by more than its interval of 1 s, and by less than its timeout of 10 s.
+    sleep(Duration::from_secs(3)).await;
+    cluster.start_ledger();
+    wait_until("the ledger has the position of a stopped signer", async || {
+        for key in &cluster.keys[1..] {
+            let position = cluster.ledger.get_provider(key.public_key()).await.ok()??.position?;
+            if position.journal_sequence > blob.len() as u64 {
+                return Some(());
+            }
+        }
+        None
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn refused_start_without_the_last_segment_leaves_that_segment_usable() {
     let mut cluster = Cluster::start().await;
     let bucket = Bucket::create(&cluster).await;

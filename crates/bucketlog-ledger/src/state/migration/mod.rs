@@ -232,10 +232,12 @@ impl<S: Store> Ledger<S> {
     /// Releases each provider whose copy is no longer needed, unless it is joining or must still answer a challenge.
     fn release_copies(&mut self, migration: &mut Migration) -> Result<(), StoreError> {
         let joining = migration.list_joining();
+        // A former primary may be a destination of the lost migration, whose report the old primaries need to resume.
+        let may_release = !migration.row.retained.is_empty() && !self.awaits_lost_activation(migration)?;
         let row = &mut migration.row;
         let mut released = std::mem::take(&mut row.abandoned);
         released.retain(|provider| !joining.contains(provider) && !row.retained.contains(provider));
-        let mut is_copied = !row.retained.is_empty() && row.unconfirmed.is_empty() && row.unproven.is_empty();
+        let mut is_copied = may_release && row.unconfirmed.is_empty() && row.unproven.is_empty();
         for primary in &migration.active.primaries.0 {
             is_copied = is_copied && !self.view().is_recovering_since(primary, migration.active_index)?;
         }

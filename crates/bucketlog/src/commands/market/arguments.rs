@@ -140,7 +140,7 @@ pub enum ManagerCommand {
         #[command(flatten)]
         operators: OperatorOptions,
     },
-    /// End the manager's role, and abort its open migration
+    /// End the manager's role, and abort its open migration or report that it may finish
     Revoke,
 }
 

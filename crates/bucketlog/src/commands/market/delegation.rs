@@ -1,8 +1,8 @@
 //! An owner's commands about its payer and manager: `manager`, `delete-bucket`, and `--request` of `init` and `import`.
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use bucketlog_client::{Archive, Client, ImportOptions};
-use bucketlog_proof::market::{Delegation, SignUpRequest};
+use bucketlog_proof::market::{BucketSummary, Delegation, MarketAnswer, MarketQuery, SignUpRequest};
 use bucketlog_proof::{BucketId, Primaries, PublicKey, SigningKey};
 use serde_json::json;
 
@@ -12,6 +12,9 @@ use crate::commands::files::shares::list_own_shares;
 use crate::commands::switch::{check_no_concurrent_commit, open_ledger_session, run_on_current_bucket};
 use crate::context::Context;
 use crate::output::{format_count, print_diagnostic};
+
+/// The time after an accepted loss in which a migration may await its activation although all its providers have confirmed.
+const RECENT_LOSS_PERIOD_MS: u64 = 24 * 60 * 60 * 1000;
 
 pub async fn run_manager_command(context: &Context, command: Option<ManagerCommand>) -> Result<()> {
     let client = context.create_transient_client()?;
@@ -23,8 +26,10 @@ pub async fn run_manager_command(context: &Context, command: Option<ManagerComma
                 Some(build_delegation(&client, *manager, operators).await?)
             }
             Some(ManagerCommand::Revoke) => None,
-            None => return Ok(bucket),
+            None => return Ok((bucket, Vec::new())),
         };
+        let previous = client.get_bucket_status(bucket).await?.delegation;
+        let should_abort = delegation.is_none() || previous.is_some_and(|terms| Some(&*terms) != delegation.as_ref());
         client.set_delegation(session.keys.signing_key(), bucket, delegation.clone()).await?;
         let mut folders = Vec::from_iter(list_own_shares(&session, false).await?.iter().map(|share| share.bucket.id()));
         let mut changed_buckets = Vec::new();
@@ -35,14 +40,46 @@ pub async fn run_manager_command(context: &Context, command: Option<ManagerComma
             changed_buckets.append(&mut folders);
             folders = list_missed_folders(&session, None, &changed_buckets).await?;
         }
-        check_no_concurrent_commit(&session).await.map(|()| bucket)
+        changed_buckets.push(bucket);
+        check_no_concurrent_commit(&session).await?;
+        Ok((bucket, if should_abort { changed_buckets } else { Vec::new() }))
     };
-    let bucket = run_on_current_bucket(context, update_delegation).await?;
+    let (bucket, revoked_buckets) = run_on_current_bucket(context, update_delegation).await?;
+    for revoked_bucket in revoked_buckets {
+        check_migration_aborted(&client, revoked_bucket).await?;
+    }
     let delegation = client.get_bucket_status(bucket).await?.delegation;
     let operators = delegation.iter().flat_map(|delegation| delegation.operators.iter().flatten());
     let lines: String = operators.map(|operator| format!("\n  {operator}")).collect();
     let text = format!("Manager: {}{lines}", describe_delegation(delegation.as_deref()));
     context.print_result(json!({ "bucket": bucket, "delegation": delegation.as_deref() }), &text)
+}
+
+/// Fails if `bucket` has an open migration that an accepted loss may have kept the ledger from aborting. The ledger does
+/// not tell who requested it.
+async fn check_migration_aborted(client: &Client, bucket: BucketId) -> Result<()> {
+    let BucketSummary { record, agreement, latest_epoch, target, .. } = client.get_bucket_status(bucket).await?.summary;
+    let Some(target) = target.filter(|target| *target != record.primaries) else { return Ok(()) };
+    let fetch_loss_time = async |provider| -> Result<Option<u64>> {
+        let answer = client.ledger().query_market(&MarketQuery::UnrestoredLoss(provider)).await;
+        match answer.map_err(bucketlog_client::Error::from)? {
+            MarketAnswer::UnrestoredLoss(time_ms) => Ok(time_ms),
+            _ => bail!("the ledger's answer does not match the query"),
+        }
+    };
+    // No provider has this key, so the answer is the time of the latest loss.
+    let Some(loss_time_ms) = fetch_loss_time(PublicKey([0; 32])).await? else { return Ok(()) };
+    let mut may_finish = agreement.time_ms.saturating_sub(loss_time_ms) < RECENT_LOSS_PERIOD_MS;
+    for provider in record.primaries.0.into_iter().chain(target.0) {
+        may_finish = may_finish || fetch_loss_time(provider).await?.is_some();
+    }
+    ensure!(
+        !may_finish,
+        "the delegation is changed, but the migration of bucket {bucket} to epoch {latest_epoch} is open, and the \
+         ledger has lost records; if the previous manager requested it, it may still finish; repeat this command once \
+         it has ended, and check the bucket's primaries"
+    );
+    Ok(())
 }
 
 pub async fn delete_bucket(context: &Context, bucket: BucketId, allows_current: bool) -> Result<()> {
