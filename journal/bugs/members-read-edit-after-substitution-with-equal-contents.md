@@ -9,7 +9,7 @@ They also do after `mv team/note private; cp private team/note; bucketlog sync`,
 
 **Fix.** A flush looks for a marked write whenever the path has a later version than the editor's own. An editor that nobody else has interrupted makes no further request.
 
-**Still open.** The second case needs a marked write of equal contents, and no code was written for it. By reading: the attribute change that `sync` sends has no edit ID, and adding one changes the record's encoding.
+**Still open.** The second case needs a marked write of equal contents, and none is made. By reading: the attribute change that `sync` sends has no edit ID, and adding one changes the record's encoding.
 A marked write would follow every unchanged save through a temporary file, and every restoration of the directory from a backup. It would add a version of each file, and refuse the edits of notes that stay where they are.
 
 **Cost.** Such a later version loads the folder's history. An edit also fails after the user's saves through a temporary file have changed the note and changed it back.

@@ -118,6 +118,40 @@ impl Vault {
         Ok(commit)
     }
 
+    /// Writes the current versions of the files `paths` again with the edit ID of a substitution, so that this user's open
+    /// documents save no edit there. It replaces no concurrent change, and gives up after a refusal or [`MAX_ATTEMPTS`].
+    #[doc(hidden)]
+    pub async fn mark_substitutions(&self, paths: &[VaultPath]) -> Result<()> {
+        for _ in 0..MAX_ATTEMPTS {
+            let to_write = |path: &VaultPath| {
+                let catalog = &self.0.state.read().catalog;
+                let (version, node) = catalog.get_current(path).filter(|(_, node)| !node.is_directory())?;
+                let is_marked = version.device == self.0.device && version.edit.is_some_and(EditId::is_substitution);
+                let change = Change::Write { path: path.clone(), base: Some(version.number), node: Node::clone(node) };
+                (!is_marked && !path.has_ambiguous_conflict_paths() && catalog.can_reuse_content(node))
+                    .then(|| (change, Some(EditId::for_substitution(generate_u64()))))
+            };
+            let writes = Vec::from_iter(paths.iter().filter_map(to_write).take(MAX_RECORD_CHANGES));
+            if writes.is_empty() {
+                break;
+            }
+            let is_expected = |catalog: &Catalog| {
+                writes.iter().all(|(change, _)| {
+                    let current = catalog.get_current(change.path()).map(|(version, _)| version.number);
+                    matches!(change, Change::Write { base, .. } if *base == current)
+                })
+            };
+            let id = EditId { editor: generate_u64(), index: 1 };
+            match self.commit_whole_if(Vec::new(), writes.clone(), id, true, is_expected).await {
+                Ok(Some(_)) => break,
+                Ok(None) | Err(FileError::ChangingFolder { .. }) => {}
+                Err(error) if error.is_refusal() => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     /// Like [`Self::commit_changes_with_edits`], but stores no snapshot.
     pub(super) async fn commit_edit(
         &self,

@@ -102,6 +102,11 @@ impl Pass {
             self.trees.lock().fail_remote_changes(plan, &error);
             return Ok((self.plan_changes().await, summary));
         }
+        let undone_removals = self.vault.0.get_share_id().map(|_| self.trees.lock().list_undone_removals(&plan));
+        if let Some(paths) = undone_removals.filter(|paths| !paths.is_empty()) {
+            Box::pin(self.vault.mark_substitutions(&paths)).await?;
+            plan = self.plan_changes().await;
+        }
         for attempt in 1..=MAX_ATTEMPTS {
             if plan.uploads.is_empty() && plan.remote_changes.is_empty() && plan.repairs.is_empty() {
                 break;
@@ -265,6 +270,15 @@ fn add_overhead(path: &VaultPath, byte_count: u64) -> u64 {
 }
 
 impl Trees {
+    /// Lists the files that the user has removed or moved locally, and that `plan` downloads again because of a remote edit.
+    fn list_undone_removals(&self, plan: &Plan) -> Vec<VaultPath> {
+        let is_removed = |path: &&VaultPath| {
+            !self.local.items.contains_key(*path)
+                && self.state.tree.get_base(path).is_some_and(|base| !base.is_inferred)
+        };
+        plan.downloads.iter().map(|download| &download.item.path).filter(is_removed).cloned().collect()
+    }
+
     /// Lists the files among `paths` that have a missing chunk. Those of several chunks come last, by size.
     fn list_files_to_upload(&self, shared: &Shared, paths: Vec<VaultPath>) -> Vec<(VaultPath, Fingerprint)> {
         let catalog = &shared.state.read().catalog;

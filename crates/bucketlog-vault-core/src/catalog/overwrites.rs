@@ -21,7 +21,7 @@ pub struct FileVersions {
     pub overwrites: Vec<Overwrite>,
 }
 
-/// A write that has replaced a file's contents.
+/// A write that has replaced a file's contents, or has the edit ID of a substitution.
 pub struct Overwrite {
     pub number: u64,
     /// The [`Version::device`] and [`Version::time`], unless a compaction has dropped them.
@@ -54,8 +54,14 @@ impl Catalog {
             let is_substitution = |version: &Version| {
                 version.edit.map_or_else(|| path.has_ambiguous_conflict_paths(), EditId::is_substitution)
             };
-            let pairs =
-                nodes.windows(2).filter(|pair| pair[1].0 > *version && pair[0].1.content_id != pair[1].1.content_id);
+            // A change of attributes keeps the edit ID of its base.
+            let is_marked_write = |version: &Version| {
+                version.write_number == version.number && version.edit.is_some_and(EditId::is_substitution)
+            };
+            let pairs = nodes.windows(2).filter(|pair| {
+                let is_changed = pair[0].1.content_id != pair[1].1.content_id;
+                pair[1].0 > *version && (is_changed || find_version(pair[1].0).is_some_and(is_marked_write))
+            });
             file.overwrites.extend(pairs.map(|pair| Overwrite {
                 number: pair[1].0,
                 writer: find_writer(pair[1].0),

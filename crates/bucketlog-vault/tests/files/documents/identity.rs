@@ -1337,19 +1337,46 @@ async fn sync_script(phone: &UserDevice, script: &str, action: impl Future<Outpu
     session.run_sync().await.unwrap().into_result().unwrap();
 }
 
-/// Queues and flushes an edit of `document`, and asserts that `member` does not read it at `trip/note`.
+/// Queues and flushes an edit of `document`, and asserts that `member` does not read it.
 async fn assert_edit_hidden(laptop: &UserDevice, member: &UserDevice, document: &mut Document) {
     document.queue_contents("secret").await.unwrap();
     laptop.flush_queue().await.unwrap();
-    assert!(!member.read_files().await.contains(&"trip/note=secret".to_owned()), "the member reads the edit");
+    assert!(!member.read_files().await.iter().any(|file| file.ends_with("=secret")), "the member reads the edit");
+}
+
+#[tokio::test]
+async fn edit_fails_after_an_outdated_sync_has_moved_its_file_out() {
+    let scripts = ["mv trip/note private", "mv trip/note ../outside", "true"];
+    for (script, is_autosaved) in itertools::iproduct!(scripts, [true, false]) {
+        let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+        let change_note = async {
+            match is_autosaved {
+                true => save_text(&laptop, &mut document, "second").await,
+                false => _ = member.write_text("trip/note", "second").await,
+            }
+        };
+        sync_script(&phone, script, change_note).await;
+        assert_eq!(member.read_files().await, ["trip/note=second"]);
+        assert_eq!(std::fs::read(phone.device.get_path("local/trip/note")).unwrap(), b"second");
+        if script == "true" {
+            save_text(&laptop, &mut document, "third").await;
+            continue;
+        }
+        assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+        // Documents that are opened later are unaffected.
+        save_text(&member, &mut open_document(&member, "trip/note").await, "member").await;
+        save_text(&phone, &mut open_document(&phone, "trip/note").await, "phone").await;
+        assert_eq!(member.read_files().await, ["trip/note=phone"]);
+    }
 }
 
 /// An expected failure: journal/bugs/members-read-edit-after-move-with-concurrent-edit.md.
 #[tokio::test]
 #[should_panic(expected = "the member reads the edit")]
-async fn edit_fails_after_an_outdated_sync_has_moved_its_file_out() {
+async fn edit_fails_after_a_members_rename_and_an_outdated_move_out() {
     let (_, [laptop, phone], member, mut document) = open_shared_note().await;
-    sync_script(&phone, "mv trip/note private", save_text(&laptop, &mut document, "second")).await;
+    let rename_note = async { _ = member.rename_path("trip/note", "trip/plan").await };
+    sync_script(&phone, "mv trip/note private", rename_note).await;
     assert_edit_hidden(&laptop, &member, &mut document).await;
 }
 
