@@ -88,7 +88,9 @@ impl Vault {
         let id = self.lock_next_edit(path).await;
         let base = self.resolve_base(path, base).await?;
         let write = FileWrite { path, base, id: *id, is_document: false, modified, resolved_size: None };
-        let report = retry_after_collection(|| self.write_contents(write, &contents)).await?;
+        // A repeat of this call would have another `id`.
+        let result = retry_after_collection(|| self.write_contents(write, &contents)).await;
+        let report = result.map_err(FileError::mark_unavailable_as_unconfirmed)?;
         self.cache_saved_write().await;
         Ok(report)
     }

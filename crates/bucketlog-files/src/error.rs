@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use bucketlog_client::{Source, UnavailableCause};
+
 use super::VaultPath;
 use crate::VaultError;
 
@@ -156,7 +158,46 @@ impl From<bucketlog_client::Error> for FileError {
     }
 }
 
+/// The failure of an operation whose record may be saved. An import may copy that record, so a repeat could apply it twice.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+struct UnconfirmedChange(UnavailableCause);
+
 impl FileError {
+    fn from_unconfirmed_change(cause: UnavailableCause) -> Self {
+        Self::Client(UnavailableCause::Application(Source::new(UnconfirmedChange(cause))).into())
+    }
+
+    /// Makes [`Self::is_unconfirmed_change`] true for an `Unavailable` error that is no refusal, and keeps its message.
+    pub(crate) fn mark_unavailable_as_unconfirmed(self) -> Self {
+        match self {
+            error if error.is_refused_by_majority() => error,
+            Self::Client(bucketlog_client::Error::Unavailable(cause)) => Self::from_unconfirmed_change(cause),
+            error => error,
+        }
+    }
+
+    /// Like [`Self::mark_unavailable_as_unconfirmed`], for a failure after the record was saved. It also marks an import.
+    pub(crate) fn mark_failure_after_save(self) -> Self {
+        match self {
+            Self::BucketReplaced { .. } => {
+                let cause = Source::new("an import has replaced the bucket before the operation finished");
+                Self::from_unconfirmed_change(UnavailableCause::Application(cause))
+            }
+            error => error.mark_unavailable_as_unconfirmed(),
+        }
+    }
+
+    /// Returns true if the failed operation may have taken effect, so that it must not run again in the bucket's successor.
+    #[doc(hidden)]
+    pub fn is_unconfirmed_change(&self) -> bool {
+        matches!(
+            self,
+            Self::Client(bucketlog_client::Error::Unavailable(UnavailableCause::Application(source)))
+                if source.downcast_ref::<UnconfirmedChange>().is_some()
+        )
+    }
+
     /// Returns true if the providers refused one entry, for its size or its writer. Other requests may succeed.
     pub fn is_refusal(&self) -> bool {
         matches!(self, Self::Client(bucketlog_client::Error::Refused { .. }))
@@ -168,7 +209,7 @@ impl FileError {
     }
 
     fn get_majority_refusal(&self) -> Option<&bucketlog_client::Refusal> {
-        use bucketlog_client::{Error, UnavailableCause};
+        use bucketlog_client::Error;
         match self {
             Self::Client(
                 Error::Refused { refusal, .. }

@@ -87,15 +87,22 @@ impl Vault {
     }
 
     /// Frees the space after [`Self::commit_removal`] has returned `result`.
-    pub(super) async fn finish_deletion(
-        &self,
-        path: &VaultPath,
-        result: Result<usize>,
-    ) -> Result<(usize, GarbageReport)> {
+    async fn finish_deletion(&self, path: &VaultPath, result: Result<usize>) -> Result<(usize, GarbageReport)> {
         match result {
             Err(FileError::NotFound { .. }) => Ok((0, self.resume_collection(path).await?)),
             result => Ok((result?, self.run_collection(&GarbageOptions::default(), true).await?)),
         }
+    }
+
+    /// Like [`Self::finish_deletion`], for a namespace, whose operations otherwise run again in the bucket's successor.
+    pub(super) async fn finish_routed_deletion(
+        &self,
+        path: &VaultPath,
+        result: Result<usize>,
+    ) -> Result<(usize, GarbageReport)> {
+        let is_saved = result.is_ok();
+        let result = self.finish_deletion(path, result).await;
+        result.map_err(|error| if is_saved { error.mark_failure_after_save() } else { error })
     }
 
     /// Deletes the packs that no version uses, and rewrites those that are partly used, so that no deleted contents
@@ -238,12 +245,18 @@ impl Vault {
         if !is_found && detached.is_empty() {
             return Err(FileError::NotFound { path: path.clone() });
         }
+        let former_paths = BTreeSet::from_iter(operations.iter().filter_map(|operation| match operation {
+            Operation::DiscardVersions { path: other, .. } | Operation::DiscardVersion { path: other, .. } => {
+                (!other.is_within(path)).then(|| other.clone())
+            }
+            _ => None,
+        }));
         let (sequence, outcome) = match discards_versions {
             true => self.append_freeing_record(operations).await?,
             false => self.append_record(operations).await?,
         };
         if discards_versions {
-            self.record_own_deletion(sequence, path).await;
+            self.record_own_deletion(sequence, path, &former_paths).await;
         }
         if let Some(hooks) = self.0.removal_hooks.get() {
             hooks.finish_removal(self, path).await;

@@ -199,11 +199,12 @@ impl Vault {
         let commit = match options.conditions {
             Some(_) => {
                 let changes = changes.into_iter().map(|change| (change, None)).collect();
-                self.commit_whole_if(operations, changes, id, options.is_strict(), is_unchanged).await?
+                self.commit_whole_if(operations, changes, id, options.is_strict(), is_unchanged).await
             }
-            None => Some(self.commit_whole(operations, changes, id).await?),
+            None => self.commit_whole(operations, changes, id).await.map(Some),
         };
-        let Some(commit) = commit else { return Ok(None) };
+        // A repeat of this call would have another `id`.
+        let Some(commit) = commit.map_err(FileError::mark_unavailable_as_unconfirmed)? else { return Ok(None) };
         let first_write = commit.outcomes[removed.len() + replaced.len()].clone();
         let version = first_write.into_result()?.expect("a write is never outdated");
         // The ancestors of a shared folder are removed after its move, and the paths in a new one are that folder's.

@@ -229,6 +229,8 @@ impl Vault {
         let _guard = if log_size.is_none() { Some(self.0.append_lock.read().await) } else { None };
         let mut record = Record { device: self.0.device, time: time.unwrap_or_else(Timestamp::now), operations };
         let edit = record.find_commit_id().map(|commit| commit.edit);
+        // A repeat of a removal would apply to files that were stored since.
+        let is_repeatable = !record.operations.iter().any(|item| matches!(item, Operation::RemoveTree { .. }));
         let compress_record = move |shared: &Shared| {
             record.sign_if_privileged(&shared.signing_key);
             let bytes = encode(&record);
@@ -250,7 +252,7 @@ impl Vault {
         let last_sequence = log_size.map(|log_size| log_size + parts.len() as u64);
         let blob = self.encrypt_entry(BodyKind::create_record(parts, last_sequence), last_piece).await?;
         let report_receipt = || edit.into_iter().for_each(|edit| self.0.acknowledge_edit(edit));
-        let sequence = self.append_observed_blob(blob, true, &report_receipt).await?;
+        let sequence = self.append_observed_blob(blob, true, is_repeatable, &report_receipt).await?;
         Ok((sequence, self.0.outcomes.lock().remove(&sequence)))
     }
 
@@ -320,13 +322,15 @@ impl Vault {
     }
 
     pub(super) async fn append_blob(&self, blob: Bytes, is_metadata: bool) -> Result<u64> {
-        self.append_observed_blob(blob, is_metadata, &|| {}).await
+        self.append_observed_blob(blob, is_metadata, true, &|| {}).await
     }
 
+    /// Unless `is_repeatable`, an outage or an import after which `blob` may be saved is an unconfirmed change.
     async fn append_observed_blob(
         &self,
         blob: Bytes,
         is_metadata: bool,
+        is_repeatable: bool,
         report_receipt: &(dyn Fn() + Sync),
     ) -> Result<u64> {
         let confirmation = KeyConfirmation::start();
@@ -338,14 +342,15 @@ impl Vault {
             true => log.append_metadata(blob.clone(), report_receipt),
             false => log.append_cancellable(blob.clone()),
         };
-        let sequence = self.detect_replacement(append).await?;
+        let mark_error = |error: FileError| if is_repeatable { error } else { error.mark_unavailable_as_unconfirmed() };
+        let sequence = self.detect_replacement(append).await.map_err(mark_error)?;
         if is_metadata {
             let entry = self.0.to_own_entry(sequence, blob);
             self.0.own_entries.lock().metadata.insert(sequence, entry.clone());
             self.0.cache.store_entries(&[entry]).await;
             // Every entry that was saved before the request precedes this one.
-            self.replay_log(sequence + 1).await?;
-            self.record_confirmation(confirmation)?;
+            let result = self.replay_log(sequence + 1).await.and_then(|_| self.record_confirmation(confirmation));
+            result.map_err(|error| if is_repeatable { error } else { error.mark_failure_after_save() })?;
         } else {
             self.0.own_entries.lock().data.insert(sequence..sequence + 1);
         }

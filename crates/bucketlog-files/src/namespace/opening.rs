@@ -172,7 +172,9 @@ impl Namespace {
             // No primary answers for a deleted bucket.
             match timeout(LEDGER_TIMEOUT, bucket.client().get_agreement(bucket.id())).await {
                 Ok(Ok(Agreement { successor_index: Some(successor), .. })) if successor != index => {
-                    return self.follow_import(attachment, index).await;
+                    let result = self.follow_import(attachment, index).await;
+                    // The import may have copied the operation's record.
+                    return result.and_then(|mount| if error.is_unconfirmed_change() { Err(error) } else { Ok(mount) });
                 }
                 Ok(Ok(agreement)) if agreement.is_closed => return Err(FileError::ShareEnded { path }),
                 _ if !lacks_access || self.is_own(attachment) => return Err(error),

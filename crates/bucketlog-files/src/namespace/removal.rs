@@ -172,7 +172,7 @@ impl Namespace {
         let result = allow_absence(vault.commit_removal(&removal, &shares).await)?;
         self.delete_cancelled_buckets(&shares).await?;
         let result = result.ok_or_else(|| FileError::NotFound { path: path.clone() });
-        let mut deletion = allow_absence(vault.finish_deletion(path, result).await)?;
+        let mut deletion = allow_absence(vault.finish_routed_deletion(path, result).await)?;
         for attachment in copies {
             let report = self.prune_share(&attachment).await?;
             deletion = add_deletions(deletion, (report != GarbageReport::default()).then_some((0, report)));
@@ -297,7 +297,12 @@ impl Namespace {
             self.load_share_changes(attachment).await?;
             deletion = allow_absence(self.vault().delete_tree(path).await)?;
         }
-        let delete_tree = |mount: Mount| async move { mount.vault.delete_tree(&mount.to_inner_path(path)).await };
+        let delete_tree = |mount: Mount| async move {
+            let (vault, path) = (&mount.vault, mount.to_inner_path(path));
+            let _token = vault.0.deletion_token.clone();
+            let removal = vault.prepare_removal(&path, true).await?;
+            vault.finish_routed_deletion(&path, vault.commit_removal(&removal, &[]).await).await
+        };
         Ok(add_deletions(deletion, allow_absence(self.run_in_share(attachment, delete_tree).await)?))
     }
 

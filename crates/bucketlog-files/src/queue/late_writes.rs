@@ -52,6 +52,11 @@ impl OwnWrite {
     pub fn hash_path(path: &VaultPath) -> Digest {
         hash_tagged("bucketlog/deleted-path/1", path)
     }
+
+    /// Like [`Self::hash_path`], for the `path` that a deleted file had before a rename.
+    pub fn hash_former_path(path: &VaultPath) -> Digest {
+        hash_tagged("bucketlog/deleted-former-path/1", path)
+    }
 }
 
 impl Queue {
@@ -104,12 +109,13 @@ impl Queue {
         Ok(self.decrypt_value(value)?.map(|(_, writes)| writes).unwrap_or_default())
     }
 
-    /// The entry is saved already, so an error is only logged.
-    pub async fn add_own_write(&self, bucket: &BucketId, kind: OwnWriteKind, write: OwnWrite) {
+    /// The `added` writes belong to one entry. That is saved already, so an error is only logged.
+    pub async fn add_own_writes(&self, bucket: &BucketId, kind: OwnWriteKind, added: &[OwnWrite]) {
+        let Some(write) = added.first() else { return };
         let add_write = |value| {
             let mut writes: Vec<OwnWrite> = self.decrypt_value(value)?.map(|(_, writes)| writes).unwrap_or_default();
             writes.retain(|other| other.sequence != write.sequence);
-            writes.push(write.clone());
+            writes.extend_from_slice(added);
             self.encrypt_value(&&writes[writes.len().saturating_sub(MAX_OWN_WRITE_COUNT)..]).map(Some)
         };
         let key = self.get_own_write_key(bucket, kind);

@@ -9,6 +9,7 @@ use futures::FutureExt;
 
 use crate::documents::flush_queue;
 use crate::support::{Device, FIRST_PACK, MIB, RESERVE_BYTES, TestBucket, generate_bytes, parse_path};
+use crate::users::TestNetwork;
 
 #[tokio::test]
 async fn repeated_deletion_finishes_an_interrupted_one() {
@@ -37,6 +38,32 @@ async fn deletion_reports_an_import_that_replaces_the_bucket_at_any_step() {
         let Err(error) = device.vault.delete_tree(&path).await else { break };
         assert!(matches!(error, FileError::BucketReplaced { bucket_index: 1 }), "append_count {append_count}: {error}");
     }
+}
+
+#[tokio::test]
+async fn deletion_whose_removal_is_saved_is_not_repeatable_after_an_import() {
+    for append_count in 0.. {
+        let (user, path) = (TestNetwork::default().create_user().open_device().await, parse_path("secret"));
+        user.vault().write_file(&path, generate_bytes(16_000), None).await.unwrap();
+        user.device.log.fail_after(append_count);
+        user.device.log.control.send_modify(|control| control.successor_index = Some(1));
+        let Err(error) = user.delete_tree(&path).await else {
+            assert!(append_count > 1);
+            break;
+        };
+        let is_removed = user.vault().get_item(&path).is_none();
+        assert_eq!(error.is_unconfirmed_change(), is_removed, "append_count {append_count}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn change_without_a_reply_is_not_repeatable() {
+    let (user, path) = (TestNetwork::default().create_user().open_device().await, parse_path("file"));
+    user.write_text("file", "text").await;
+    user.device.log.fail_after(0);
+    assert!(user.rename_tree(&path, &parse_path("renamed")).await.unwrap_err().is_unconfirmed_change());
+    assert!(user.write_file(&parse_path("other"), "text", None).await.unwrap_err().is_unconfirmed_change());
+    assert!(user.delete_tree(&path).await.unwrap_err().is_unconfirmed_change());
 }
 
 #[tokio::test]

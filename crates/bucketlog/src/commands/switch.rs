@@ -94,7 +94,11 @@ pub async fn run_on_current_bucket<T>(context: &Context, command: impl AsyncFn()
             ));
             profile.save_access(&network, &BucketAccess { bucket_index, ..access })?;
         }
-        if context.streams_to_stdout.get().is_some() {
+        if error.downcast_ref::<Error>().is_some_and(|cause| FileError::Client(cause.clone()).is_unconfirmed_change()) {
+            return Err(
+                error.context("the import may have copied this change; check that before you repeat the command")
+            );
+        } else if context.streams_to_stdout.get().is_some() {
             return Err(error.context("the output is incomplete; repeat the command"));
         }
     }

@@ -18,8 +18,6 @@ use crate::{BucketAccess, Conflict, Timestamp, Vault, VaultPath, Version, Versio
 
 /// How far the ledger's time in an answer may lag behind the local time of its arrival.
 const MAX_LEDGER_LAG_MS: u64 = 5000;
-/// The most paths that an error names.
-const MAX_NAMED_PATH_COUNT: usize = 20;
 
 impl Namespace {
     /// From now on, the late writes that cannot be copied cause no [`FileError::LateWrites`], and stay in the store.
@@ -109,15 +107,12 @@ impl FileError {
         Self::LateWrites { paths: list_paths(false), removed_paths: list_paths(true), cause }
     }
 
+    /// Names every path, because a command reports each only once.
     pub(crate) fn format_paths(paths: &[VaultPath], removed_paths: &[VaultPath]) -> String {
         let to_name =
             |path: &VaultPath| if path.is_root() { "changes of unknown paths".into() } else { path.to_string() };
         let removals = removed_paths.iter().map(|path| format!("the removal of {path}"));
-        let names = paths.iter().map(to_name).chain(removals).take(MAX_NAMED_PATH_COUNT).join(", ");
-        match (paths.len() + removed_paths.len()).saturating_sub(MAX_NAMED_PATH_COUNT) {
-            0 => names,
-            count => format!("{names} and {count} further paths"),
-        }
+        paths.iter().map(to_name).chain(removals).join(", ")
     }
 }
 
@@ -235,14 +230,17 @@ impl Vault {
     /// Lists the topmost paths that this vault has versions of, and that one of the `deletions` has deleted in `replaced`.
     fn list_missing_deletions(&self, replaced: &Vault, deletions: &[OwnWrite]) -> Vec<LateWrite> {
         let hashes = BTreeSet::from_iter(deletions.iter().filter_map(|deletion| deletion.path_hash));
-        let (root, mut paths) = (VaultPath::default(), BTreeSet::new());
+        let (root, mut paths, mut former_paths) = (VaultPath::default(), BTreeSet::new(), BTreeSet::new());
         if !hashes.is_empty() {
             let catalog = &self.0.state.read().catalog;
             let roots = catalog.walk_tree(&root).filter(|(path, _)| hashes.contains(&OwnWrite::hash_path(path)));
             paths.extend(roots.flat_map(|(root, _)| catalog.walk_tree(root)).map(|(path, _)| path.clone()));
+            let roots = catalog.walk_tree(&root).filter(|(path, _)| hashes.contains(&OwnWrite::hash_former_path(path)));
+            former_paths.extend(roots.flat_map(|(root, _)| catalog.walk_tree(root)).map(|(path, _)| path.clone()));
         }
-        // The device may have stored a path again.
-        paths.retain(|path| replaced.get_item(path).is_none());
+        // The import may have copied the rename, and another file may have the former path.
+        former_paths.retain(|path| self.get_item(path).is_some() && replaced.get_item(path).is_none());
+        paths.append(&mut former_paths);
         let to_write = |path: &VaultPath, cause: &str| LateWrite {
             path: path.clone(),
             is_removal: true,
@@ -250,7 +248,11 @@ impl Vault {
             report_time: Timestamp::now(),
         };
         let topmost = paths.iter().filter(|path| path.parent().is_none_or(|parent| !paths.contains(&parent)));
-        let mut writes = Vec::from_iter(topmost.map(|path| to_write(path, "a deletion of history is not copied")));
+        let get_cause = |path| match replaced.get_item(path) {
+            None => "a deletion of history is not copied",
+            Some(_) => "a deleted path was stored again; get its new contents before you repeat the deletion",
+        };
+        let mut writes = Vec::from_iter(topmost.map(|path| to_write(path, get_cause(path))));
         if deletions.len() >= MAX_OWN_WRITE_COUNT {
             let cause = format!("the device knows only its last {MAX_OWN_WRITE_COUNT} deletions");
             writes.push(LateWrite { is_removal: false, ..to_write(&root, &cause) });
@@ -264,15 +266,23 @@ impl Vault {
         // The owner finds its blobs in the replaced bucket.
         if let Some(queue) = self.0.queue.as_ref().filter(|_| self.0.is_guest) {
             let write = OwnWrite { sequence, time: Timestamp::now(), path_hash: None };
-            queue.add_own_write(&self.0.bucket, OwnWriteKind::Blob, write).await;
+            queue.add_own_writes(&self.0.bucket, OwnWriteKind::Blob, &[write]).await;
         }
     }
 
-    /// Records that this device's record `sequence` has deleted `path`, whose name the next collection drops.
-    pub(crate) async fn record_own_deletion(&self, sequence: u64, path: &VaultPath) {
+    /// Records that this device's record `sequence` has deleted `path`, and its versions at `former_paths`. The next
+    /// collection drops those names.
+    pub(crate) async fn record_own_deletion(
+        &self,
+        sequence: u64,
+        path: &VaultPath,
+        former_paths: &BTreeSet<VaultPath>,
+    ) {
         if let Some(queue) = &self.0.queue {
-            let write = OwnWrite { sequence, time: Timestamp::now(), path_hash: Some(OwnWrite::hash_path(path)) };
-            Box::pin(queue.add_own_write(&self.0.bucket, OwnWriteKind::Deletion, write)).await;
+            let hashes = former_paths.iter().map(OwnWrite::hash_former_path).chain([OwnWrite::hash_path(path)]);
+            let time = Timestamp::now();
+            let writes = Vec::from_iter(hashes.map(|hash| OwnWrite { sequence, time, path_hash: Some(hash) }));
+            Box::pin(queue.add_own_writes(&self.0.bucket, OwnWriteKind::Deletion, &writes)).await;
         }
     }
 

@@ -239,6 +239,42 @@ fn guest_copies_small_late_files_and_names_its_other_late_changes() {
 }
 
 #[test]
+fn guest_names_all_late_files_and_deletions_of_renamed_and_rewritten_paths() {
+    let cluster = start_large_cluster();
+    let (Owner { user, primaries, .. }, guest) = (cluster.create_owner(), cluster.create_user());
+    ["source", "rewritten", "reused"].iter().for_each(|path| user.put_text(path, path));
+    user.get_json(&["mv", "reused", "moved"]);
+    user.put_text("reused", "another file");
+    guest.join_bucket(&user, &["--delete"]);
+    assert_eq!(get_file(&guest, "source"), "source");
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["audit", "--full"]);
+    import_unnoticed(&cluster, &user, &primaries);
+    user.get_json(&["grant", &guest.get_key(), "--delete"]);
+    resume_without_ledger(&cluster, &primaries);
+    guest.get_json(&["mv", "source", "destination"]);
+    ["destination", "rewritten", "moved"].iter().for_each(|path| drop(guest.get_json(&["rm", path])));
+    guest.put_text("rewritten", "late");
+    std::fs::create_dir(guest.get_path("large")).unwrap();
+    let large_paths = Vec::from_iter((0..22).map(|index| format!("large/{index:02}")));
+    large_paths.iter().for_each(|path| std::fs::write(guest.get_path(path), generate_bytes(500_000)).unwrap());
+    guest.get_json(&["put", "large", "large"]);
+
+    cluster.start_all();
+    let stderr = wait_until("the guest notices the import", || {
+        Some(String::from_utf8(guest.run_command(&["ls"], b"").stderr).unwrap())
+            .filter(|text| text.contains("an import"))
+    });
+    let is_copied = |path: &str| user.run_command(&["ls", path], b"").status.success();
+    let mut expected = Vec::from_iter(["source", "rewritten", "moved"].map(|path| format!("the removal of {path}")));
+    expected.extend(large_paths.into_iter().filter(|path| !stderr.contains(path) && !is_copied(path)));
+    expected.retain(|name| !stderr.contains(name));
+    assert!(expected.is_empty(), "{expected:?} are not named in {stderr}");
+    assert!(!stderr.contains("reused"), "{stderr}");
+    assert_eq!(get_file(&user, "rewritten"), "late");
+}
+
+#[test]
 fn late_append_of_a_guest_is_reported() {
     let cluster = start_large_cluster();
     let (Owner { user, primaries, .. }, guest) = (cluster.create_owner(), cluster.create_user());

@@ -24,6 +24,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::serve::ListenerExt;
 use bucketlog::files::read_text_file;
+use bucketlog_client::{Error, UnavailableCause};
 use bucketlog_vault::files::{FileError, Namespace};
 use bytes::Bytes;
 use clap::Args;
@@ -138,6 +139,13 @@ async fn answer_request(server: Arc<Server>, request: Request) -> Response {
             let status = select_status(&error);
             if matches!(error, FileError::BucketReplaced { .. }) {
                 server.replacement.try_send(error.clone()).ok();
+            } else if matches!(error, FileError::Client(Error::Unavailable(UnavailableCause::Application(_)))) {
+                // That is the error of a write that an import has interrupted.
+                tokio::spawn(async move {
+                    if let Err(error @ FileError::BucketReplaced { .. }) = server.namespace.vault().refresh().await {
+                        server.replacement.try_send(error).ok();
+                    }
+                });
             }
             let message = format!("{:#}", anyhow::Error::from(error));
             print_diagnostic(&format!("warning: {description} failed: {message}"));
