@@ -245,12 +245,7 @@ impl Vault {
         if !is_found && detached.is_empty() {
             return Err(FileError::NotFound { path: path.clone() });
         }
-        let former_paths = BTreeSet::from_iter(operations.iter().filter_map(|operation| match operation {
-            Operation::DiscardVersions { path: other, .. } | Operation::DiscardVersion { path: other, .. } => {
-                (!other.is_within(path)).then(|| other.clone())
-            }
-            _ => None,
-        }));
+        let former_paths = if discards_versions { self.list_former_tree_paths(path) } else { BTreeSet::new() };
         let (sequence, outcome) = match discards_versions {
             true => self.append_freeing_record(operations).await?,
             false => self.append_record(operations).await?,
@@ -264,6 +259,11 @@ impl Vault {
         let is_detached =
             |(index, item): &(usize, &Attachment)| item.number.is_some() && !outcome.rejected_indexes.contains(index);
         Ok(outcome.removed_count + detached.iter().enumerate().filter(is_detached).count())
+    }
+
+    fn list_former_tree_paths(&self, root: &VaultPath) -> BTreeSet<VaultPath> {
+        let (share_changes, catalog) = (self.0.get_share_changes(), &self.0.state.read().catalog);
+        self.0.get_history(catalog, &share_changes).list_former_tree_paths(root)
     }
 
     /// Drops this device's queued edits of the tree `root`.

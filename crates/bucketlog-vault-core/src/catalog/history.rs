@@ -222,6 +222,12 @@ impl<'a> History<'a, '_> {
         operations
     }
 
+    /// Lists the paths outside the tree `root` whose versions a deletion of that tree discards.
+    pub fn list_former_tree_paths(&self, root: &VaultPath) -> BTreeSet<VaultPath> {
+        let keys = self.group_versions(root, true).into_values().flatten();
+        keys.map(|(former, _)| former).filter(|former| !former.is_within(root)).cloned().collect()
+    }
+
     /// Lists the earlier paths of `path` whose versions a deletion of `path` discards.
     pub fn list_former_paths(&self, path: &VaultPath) -> BTreeSet<VaultPath> {
         let keys = self.group_versions(path, true).remove(path).unwrap_or_default();

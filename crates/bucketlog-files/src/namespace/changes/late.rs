@@ -235,8 +235,8 @@ impl Vault {
             let catalog = &self.0.state.read().catalog;
             let roots = catalog.walk_tree(&root).filter(|(path, _)| hashes.contains(&OwnWrite::hash_path(path)));
             paths.extend(roots.flat_map(|(root, _)| catalog.walk_tree(root)).map(|(path, _)| path.clone()));
-            let roots = catalog.walk_tree(&root).filter(|(path, _)| hashes.contains(&OwnWrite::hash_former_path(path)));
-            former_paths.extend(roots.flat_map(|(root, _)| catalog.walk_tree(root)).map(|(path, _)| path.clone()));
+            let all_paths = catalog.walk_tree(&root).map(|(path, _)| path);
+            former_paths.extend(all_paths.filter(|path| hashes.contains(&OwnWrite::hash_former_path(path))).cloned());
         }
         // The import may have copied the rename, and another file may have the former path.
         former_paths.retain(|path| self.get_item(path).is_some() && replaced.get_item(path).is_none());

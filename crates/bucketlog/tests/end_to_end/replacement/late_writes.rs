@@ -275,6 +275,29 @@ fn guest_names_all_late_files_and_deletions_of_renamed_and_rewritten_paths() {
 }
 
 #[test]
+fn late_deletion_of_a_renamed_file_is_named_by_its_former_path() {
+    let cluster = start_large_cluster();
+    let (Owner { user, primaries, .. }, guest) = (cluster.create_owner(), cluster.create_user());
+    user.put_text("source", "archived");
+    guest.join_bucket(&user, &["--delete"]);
+    assert_eq!(get_file(&guest, "source"), "archived");
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["audit", "--full"]);
+    import_unnoticed(&cluster, &user, &primaries);
+    user.get_json(&["grant", &guest.get_key(), "--delete"]);
+    resume_without_ledger(&cluster, &primaries);
+    guest.get_json(&["mv", "source", "destination"]);
+    guest.get_json(&["rm", "destination"]);
+
+    cluster.start_all();
+    let stderr = wait_until("the guest notices the import", || {
+        Some(String::from_utf8(guest.run_command(&["ls"], b"").stderr).unwrap())
+            .filter(|text| text.contains("an import"))
+    });
+    assert!(stderr.contains("lacks the removal of source, which"), "{stderr}");
+}
+
+#[test]
 fn late_append_of_a_guest_is_reported() {
     let cluster = start_large_cluster();
     let (Owner { user, primaries, .. }, guest) = (cluster.create_owner(), cluster.create_user());
