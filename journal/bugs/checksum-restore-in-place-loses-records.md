@@ -7,7 +7,7 @@ Status: fixed, except for backups of release 0.4. Rank 1. Found by an independen
 **Cause.** `voter` and `timestamp` were always empty, so a tool that compares contents never touched them.
 
 **Fix.** `timestamp` holds its own creation time, with a checksum. A backup therefore has other contents, and however they are written back, they name another time than the file's.
-A power loss leaves the file empty, torn or absent, which is no alarm.
+A power loss leaves the file empty, torn or absent, which is no alarm. The first version [missed a volume's snapshot](snapshot-restored-in-place-loses-records.md).
 
 | Option | Outcome |
 |---|---|
@@ -20,4 +20,4 @@ The files then equal those of a crash of 0.4, followed at most by `chown`, after
 
 **Cost.** Each recreation writes a few bytes, without a sync.
 
-**Tests.** `log_is_a_copy_only_with_the_whole_contents_of_an_earlier_timestamp`, and [the original script](../../tests/known-bugs/fixed/checksum-restore-in-place-loses-records.py), which fails without the fix.
+**Tests.** `log_is_a_copy_with_an_earlier_timestamp_but_not_with_a_torn_one`, and [the original script](../../tests/known-bugs/fixed/checksum-restore-in-place-loses-records.py), which fails without the fix.

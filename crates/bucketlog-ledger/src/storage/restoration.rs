@@ -21,14 +21,18 @@ pub struct LogDirectory(pub PathBuf);
 impl LogDirectory {
     /// Blocks. The file needs no sync, because an earlier, torn or absent one only detects less.
     pub fn renew_timestamp(&self) -> io::Result<()> {
-        let (mut file, mut frame) = (recreate_file(&self.0.join(TIMESTAMP_NAME))?, Vec::new());
+        // The rename keeps the file in every snapshot of the volume.
+        let path = self.0.join(TIMESTAMP_NAME);
+        let temporary_path = path.with_extension("temporary");
+        let (mut file, mut frame) = (recreate_file(&temporary_path)?, Vec::new());
         append_frame(&mut frame, &get_creation_time(&file.metadata()?).map(|time| time.as_nanos()));
-        file.write_all(&frame)
+        file.write_all(&frame)?;
+        fs::rename(temporary_path, path)
     }
 
     /// Returns true if the timestamp file or the marker was overwritten.
     pub fn has_rewritten_file(&self) -> io::Result<bool> {
-        Ok(self.has_foreign_timestamp()? || self.has_rewritten_marker()?)
+        Ok(self.has_foreign_timestamp()? || self.has_restored_times()?)
     }
 
     fn has_foreign_timestamp(&self) -> io::Result<bool> {
@@ -39,10 +43,12 @@ impl LogDirectory {
         Ok(stored_ns.zip(current_time).is_some_and(|(stored_ns, time)| stored_ns != time.as_nanos()))
     }
 
-    /// The node only creates the marker. A restoration sets its modification time either to the present, or to the creation
-    /// time of the file in the backup.
-    fn has_rewritten_marker(&self) -> io::Result<bool> {
-        if !allow_missing(fs::metadata(self.0.join(MARKER_NAME)))?.is_some_and(|metadata| is_rewritten(&metadata)) {
+    /// A restoration sets a modification time either to the present, or to that of the file in the backup. The node only
+    /// creates the marker, so both show there. The timestamp file, whose contents a snapshot may lack, shows the second.
+    fn has_restored_times(&self) -> io::Result<bool> {
+        let read_metadata = |name: &str| allow_missing(fs::metadata(self.0.join(name)));
+        let is_marker_rewritten = read_metadata(MARKER_NAME)?.is_some_and(|metadata| is_rewritten(&metadata));
+        if !is_marker_rewritten && !read_metadata(TIMESTAMP_NAME)?.is_some_and(|metadata| is_backdated(&metadata)) {
             return Ok(false);
         }
         // Some file systems store the two times with different precisions.
@@ -71,4 +77,10 @@ fn get_creation_time(metadata: &Metadata) -> Option<Duration> {
 fn is_rewritten(metadata: &Metadata) -> bool {
     metadata.len() == 0
         && get_creation_time(metadata).is_some_and(|time| Some(UNIX_EPOCH + time) != metadata.modified().ok())
+}
+
+fn is_backdated(metadata: &Metadata) -> bool {
+    get_creation_time(metadata)
+        .zip(metadata.modified().ok())
+        .is_some_and(|(time, modified)| modified < UNIX_EPOCH + time)
 }

@@ -287,7 +287,7 @@ async fn log_of_an_earlier_release_beside_a_commit_file_is_a_copy() {
 }
 
 #[tokio::test]
-async fn log_is_a_copy_only_with_the_whole_contents_of_an_earlier_timestamp() {
+async fn log_is_a_copy_with_an_earlier_timestamp_but_not_with_a_torn_one() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("raft/log/timestamp");
     let renew_timestamp = async |storage: Storage| {
@@ -309,6 +309,16 @@ async fn log_is_a_copy_only_with_the_whole_contents_of_an_earlier_timestamp() {
         assert_eq!(get_origin(directory.path()).await, FileOrigin::Original);
     }
     fs::write(&path, earlier_bytes).unwrap();
+    assert_eq!(get_origin(directory.path()).await, FileOrigin::Copied);
+}
+
+#[tokio::test]
+async fn log_is_a_copy_with_an_empty_timestamp_that_has_an_earlier_modification_time() {
+    let directory = tempfile::tempdir().unwrap();
+    let renew_timestamp = async |storage: Storage| storage.log.directory.renew_timestamp().unwrap();
+    open_storage(directory.path(), renew_timestamp).await.unwrap();
+    let file = File::create(directory.path().join("raft/log/timestamp")).unwrap();
+    file.set_modified(file.metadata().unwrap().created().unwrap() - std::time::Duration::from_secs(1)).unwrap();
     assert_eq!(get_origin(directory.path()).await, FileOrigin::Copied);
 }
 

@@ -209,11 +209,10 @@ async fn node_waits_after_a_backup_of_its_running_process_is_restored_in_place()
     (cluster.configs[0].snapshot_interval_bytes, cluster.configs[0].snapshot_interval) = (64 << 20, TIMEOUT * 100);
     cluster.start_network().await;
     let (log, backup) = (cluster.configs[0].data_directory.join("raft/log"), cluster.get_node_directory(0).join("log"));
-    // The copy can miss `timestamp` or its contents, because the node keeps recreating it.
+    // The copy can fail, because the node keeps replacing `timestamp`.
     let copy_log = async || {
         let is_copied = Command::new("cp").arg("-a").arg(log.join(".")).arg(&backup).status().unwrap().success();
-        let metadata = fs::metadata(backup.join("timestamp")).ok().filter(|metadata| metadata.len() > 0)?;
-        metadata.modified().ok().filter(|_| is_copied)
+        fs::metadata(backup.join("timestamp")).and_then(|metadata| metadata.modified()).ok().filter(|_| is_copied)
     };
     let backup_time = wait_until("the log is copied", copy_log).await;
     let is_renewed =

@@ -52,8 +52,8 @@ fn nodes_hold_no_plaintext_or_client_secret() {
     let mut has_found_bucket = false;
     for path in list_files(cluster.cluster.directory()) {
         let bytes = match fs::read(&path) {
-            // A ledger node keeps recreating this empty file.
-            Err(_) if path.ends_with("raft/log/timestamp") => continue,
+            // A ledger node keeps creating and renaming this file.
+            Err(_) if path.ends_with("raft/log/timestamp.temporary") => continue,
             result => result.unwrap(),
         };
         let contains = |needle: &[u8]| memchr::memmem::find(&bytes, needle).is_some();

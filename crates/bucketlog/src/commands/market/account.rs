@@ -38,6 +38,15 @@ pub async fn run_account_command(
         }
         (None, _) => context.load_or_create_keys()?.signing_key().clone(),
     };
+    // The ledger takes a device that it does not know for an account of its own. The daemon must start without a ledger.
+    let is_checked = !matches!(
+        command,
+        None | Some(AccountCommand::Buckets { .. } | AccountCommand::Statement { .. } | AccountCommand::Run(_))
+    );
+    if is_checked && key.account_key() != key.public_key() {
+        let account_key = context.create_transient_client()?.get_account_key(key.public_key()).await?;
+        ensure!(account_key == key.account_key(), LOST_DEVICE);
+    }
     // A retired key has no buckets, so a scheduled job that still uses it would succeed while they expire.
     if let Some(AccountCommand::Renew { .. } | AccountCommand::Audit(_) | AccountCommand::Rebalance(_)) = command
         && let Account { is_retired: true, successor: Some(successor), .. } =
@@ -106,9 +115,6 @@ async fn execute_and_print(context: &Context, key: &SigningKey, action: MarketAc
 
 async fn transfer_credits(context: &Context, key: &SigningKey, recipient: PublicKey, amount: Credits) -> Result<()> {
     let client = context.create_transient_client()?;
-    // The ledger takes a device that it does not know for an account of its own.
-    let is_device = key.account_key() != key.public_key();
-    ensure!(!is_device || client.get_account_key(key.public_key()).await? == key.account_key(), LOST_DEVICE);
     let result = client.execute_action(key, MarketAction::Transfer { recipient, amount }).await;
     result.context("the transfer is not confirmed; check `bucketlog account` before you repeat it")?;
     print_balance(context, &client, key.account_key(), &format!("Sent {amount} credits to {recipient}.\n")).await
