@@ -16,7 +16,7 @@ Status: fixed, within the limits below. Rank 1. Found by an independent model-ru
 
 **Still open.** `sync` marks nothing if a member has renamed the note meanwhile, because its path then has no remote file. The same holds for `put`, for a name of over 220 bytes, and if other entries precede every attempt. A compaction of the marked version drops the mark.
 
-**Cost.** One record and one more version of each such file. A write that another device has already based on the previous version causes a conflict copy. The open note's edit also fails after the outdated directory has removed the note, or renamed it within the folder.
+**Cost.** One record and one more version of each such file [for each device](failed-downloads-mark-forever.md), which `gc --keep` counts. A write that another device has already based on the previous version causes a conflict copy. The open note's edit also fails after the outdated directory has removed the note, or renamed it within the folder.
 
 **Tests.** In `documents::identity`, `edit_fails_after_an_outdated_sync_has_moved_its_file_out` failed without the fix in its first case.
 `edit_fails_after_a_members_rename_and_an_outdated_move_out` is the expected failure.

@@ -126,7 +126,11 @@ impl Vault {
             let to_write = |path: &VaultPath| {
                 let catalog = &self.0.state.read().catalog;
                 let (version, node) = catalog.get_current(path).filter(|(_, node)| !node.is_directory())?;
-                let is_marked = version.device == self.0.device && version.edit.is_some_and(EditId::is_substitution);
+                // Another device's mark of the same contents must not hide this device's, or both would mark without end.
+                let is_marked = (catalog.get_versions(path).iter().rev())
+                    .take_while(|version| version.edit.is_some_and(EditId::is_substitution))
+                    .take_while(|version| version.node().is_some_and(|other| other.content == node.content))
+                    .any(|version| version.device == self.0.device);
                 let change = Change::Write { path: path.clone(), base: Some(version.number), node: Node::clone(node) };
                 (!is_marked && !path.has_ambiguous_conflict_paths() && catalog.can_reuse_content(node))
                     .then(|| (change, Some(EditId::for_substitution(generate_u64()))))

@@ -322,6 +322,21 @@ async fn log_is_a_copy_with_an_empty_timestamp_that_has_an_earlier_modification_
     assert_eq!(get_origin(directory.path()).await, FileOrigin::Copied);
 }
 
+/// An expected failure. See `journal/bugs/stale-timestamp-block-stops-ledger.md`.
+#[tokio::test]
+#[should_panic(expected = "a stale block counts as a copy")]
+async fn log_is_original_with_a_stale_block_in_its_timestamp() {
+    let directory = tempfile::tempdir().unwrap();
+    let renew_timestamp = async |storage: Storage| storage.log.directory.renew_timestamp().unwrap();
+    open_storage(directory.path(), renew_timestamp).await.unwrap();
+    let (path, mut stale_bytes) = (directory.path().join("raft/log/timestamp"), Vec::new());
+    let modification_time = path.metadata().unwrap().modified().unwrap();
+    files::append_frame(&mut stale_bytes, &Some(1u128));
+    fs::write(&path, stale_bytes).unwrap();
+    File::options().write(true).open(path).unwrap().set_modified(modification_time).unwrap();
+    assert_eq!(get_origin(directory.path()).await, FileOrigin::Original, "a stale block counts as a copy");
+}
+
 #[tokio::test]
 async fn marker_is_original_after_its_creation_was_interrupted() {
     let directory = tempfile::tempdir().unwrap();
