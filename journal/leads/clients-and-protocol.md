@@ -79,3 +79,12 @@ These came up later, and are not settled.
 | The client drops a `Queued` reply to a cancelled attempt, and may then miss a forwarded copy. | Reproduced against mock providers, and [fixed](../bugs/cancelled-request-hides-forwarded-entry.md). |
 | After `cluster up` has accepted the loss of a moved cluster, `init` exits 4 for 15 s. | [Fixed](../bugs/cluster-up-returns-before-resumption.md). |
 | After WebDAV has replaced a directory, `put` warns and skips the displaced files. | Settled by reading, and no bug. The files are unchanged locally and removed in the bucket, for which `put` is documented to list them in `skipped`. Their versions stay restorable. Storing them again [undid the replacement](../bugs/put-displaces-save-through-temporary-file.md). |
+| A rename or write is repeated after an import if `BucketReplaced` follows its confirmation at once. Streamed writes of several chunks may be repeated too. | By reading. |
+| A guest's error says that its profile stays on the replaced bucket until `switch`, but the next command switches. | Seen twice. |
+| After `unshare` and a new `share`, a member's session shows outdated text for up to 30 s without an error. | Seen in one test. |
+| The notes app's Restore turns CRLF into LF. | Seen in one test. |
+| The notes app opens a new editor after each save, which could exhaust the edit table's 4,096 entries. | By reading, an evicted entry falls back to the file's versions. |
+| With the ledger down and a primary paused, `--timeout 2s append` takes 6 to 12 s. | Seen in one test. |
+| `init` fails at once with "a bucket needs 3 operators" if the providers' heartbeats are 5 s late. | Seen in three tests at load averages near 1,000. |
+| `migrations_complete_when_a_provider_is_killed_at_each_step` fails as 32 copies on 4 cores, and one copy had six late receipts without evidence. | Each copy got a ninth of the CPU time that it needs. Not traced. |
+| `all_five_nodes_are_replaced_under_load_with_a_crash_after_each_step` fails as 30 copies on 4 cores. | At least 10 copies panicked, and their logs were not kept. 8 of 8 passed with less load. |
