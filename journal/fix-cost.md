@@ -164,3 +164,89 @@ bucketlog-bench run --providers 3 --ledger-nodes 1 --buckets 25000 --rate 1000 -
 
 The copies are the only new records: 1.46 KB per write. P1 had 1.8 KB, which fits the longer signature paths of its votes, but was not counted there. At this low rate half of the copies' bytes only replace padding.
 The copy is removed. [The next run of P1](data-plane-against-0.3.md) did not repeat the worse p99, but the data plane had changed too.
+
+## Unreleased code against 0.4, up to `e9066d93`
+
+With 20,000 files, **`fund` and `init --recover` are slower than in 0.4 in both series, by 0.03 to 0.05 s at the median. `import` is 0.10 s slower in the second.**
+None of the four loads shows a regression. A difference is claimed only where the ranges do not overlap. The changes were measured together, and the causes were not investigated.
+
+### Method
+
+Two series, the first of `75d3c4c4` and the second of `e9066d93`. Each has three alternating runs of 0.4 (`d1672916`) and the newer commit, 0.4 first and with no untimed run,
+on one idle 32-vCPU machine, which also runs the generator. The machine is virtual, and its host has other tenants. Each commit uses its own release build, including its own generator.
+**P1 has 300,000 buckets here, a tenth of the full number**, so these are not full-size P1 figures. One run executes these in order:
+
+```sh
+cargo build --release -q -p bucketlog -p bucketlog-bench    # once per commit, untimed
+target/release/bucketlog-bench run --providers 3 --ledger-nodes 1 --buckets 1000 --concurrency 4096 --blob-size 4096 \
+  --warm-up 2s --duration 8s --server-cpus 0-11 --generator-cpus 12-23 --max-disk 25GB --json               # P3
+target/release/bucketlog-bench run --providers 60 --buckets 300000 --generator-threads 6 \
+  --warm-up 3s --duration 15s --rate 40000 --max-disk 40GB --json                                           # P1
+target/release/bucketlog-bench run --providers 6 --buckets 1000 --rate 200 --warm-up 1s --duration 8s --json  # low
+target/release/bucketlog-bench run --providers 3 --ledger-nodes 1 --buckets 1000 --concurrency 256 \
+  --blob-size 4096..262144 --warm-up 1s --duration 4s --max-disk 40GB --json                                # large
+python3 benchmarks/cli_commands.py --files 20000
+```
+
+Each cell below lists every run in order. In both series, no write was unsaved, and the checker found no violation. Bold marks ranges that do not overlap.
+
+### First series: `75d3c4c4`
+
+0.4's first run lost 78 s of CPU time to its host.
+
+| Load | Measurement | 0.4 | `75d3c4c4` |
+|---|---|--:|--:|
+| P3 | Writes/s | 53,179; 78,108; 60,872 | 55,346; 62,479; 62,974 |
+| | p50, ms | 56.3; 50.9; 55.3 | 56.7; 55.0; 51.8 |
+| | p99, ms | 372.5; 87.6; 174.9 | 305.2; 169.3; 177.9 |
+| | Server CPU per write, µs | 139.9; 133.5; 135.2 | 136.5; 138.5; 127.1 |
+| P1 | Writes/s | 38,681; 40,050; 40,049 | 40,053; 40,043; 40,040 |
+| | p50, ms | 65.0; 27.8; 31.6 | 27.1; 30.3; 30.6 |
+| | p99, ms | 1,522.2; 49.0; 57.8 | 44.2; 54.4; 52.2 |
+| | Server CPU per write, µs | 420.4; 471.4; 482.1 | 444.2; 458.3; 460.7 |
+| low | Writes/s | 204; 204; 204 | 204; 204; 204 |
+| | p50, ms | 3.3; 2.5; 2.9 | 2.3; 2.8; 2.8 |
+| | p99, ms | 5.4; 4.1; 4.9 | 3.8; 4.3; 4.3 |
+| | Server CPU per write, µs | 2,898; 2,363; 2,627 | 2,302; 2,787; 2,720 |
+| large | Writes/s | 7,351; 9,349; 9,086 | 9,231; 8,849; 9,360 |
+| | p50, ms | 24.2; 21.3; 22.6 | 20.7; 23.8; 22.9 |
+| | p99, ms | 124.5; 126.0; 122.2 | 129.2; 125.4; 118.3 |
+| | Server CPU per write, µs | 1,034; 972; 1,046 | 990; 1,018; 996 |
+| 20,000 files | `fund`, s | 0.08; 0.07; 0.08 | **0.10; 0.11; 0.12** |
+| | `init --recover`, s | 0.10; 0.10; 0.10 | **0.13; 0.13; 0.14** |
+
+All ranges of the four loads overlap.
+
+### Second series: `e9066d93`
+
+The host took much more CPU time from two runs of `e9066d93` than from any run of 0.4, as the first row shows. A run took 98 to 108 s.
+
+| Load | Measurement | 0.4 | `e9066d93` |
+|---|---|--:|--:|
+| Whole run | CPU time lost to the host, s | 6; 37; 36 | 425; 165; 2 |
+| P3 | Writes/s | 64,981; 57,971; 80,035 | 48,087; 60,247; 61,951 |
+| | p50, ms | 48.9; 66.7; 49.6 | 81.2; 58.1; 52.4 |
+| | p99, ms | 170.8; 168.0; 88.5 | 152.8; 172.1; 173.2 |
+| | Server CPU per write, µs | 118.8; 143.9; 119.4 | 152.1; 133.5; 120.5 |
+| P1 | Writes/s | 40,058; 40,046; 40,011 | 39,707; 40,361; 40,044 |
+| | p50, ms | 28.9; 25.9; 39.7 | 312.0; 98.5; 28.2 |
+| | p99, ms | 52.7; 46.3; 103.3 | 1,533.4; 232.6; 45.2 |
+| | Server CPU per write, µs | 470.0; 447.6; 450.5 | 384.1; 407.1; 465.7 |
+| low | Writes/s | 204; 204; 204 | 204; 204; 204 |
+| | p50, ms | 2.6; 2.2; 3.2 | 3.8; 3.0; 2.7 |
+| | p99, ms | 4.5; 3.4; 5.1 | 12.1; 4.8; 4.4 |
+| | Server CPU per write, µs | 2,389; 2,075; 2,879 | 3,530; 3,069; 2,738 |
+| large | Writes/s | 9,061; 8,916; 9,167 | 7,161; 8,646; 9,308 |
+| | p50, ms | 22.2; 21.7; 22.3 | 33.6; 27.8; 21.7 |
+| | p99, ms | 130.1; 120.2; 127.7 | **69.8; 53.5; 117.8** |
+| | Server CPU per write, µs | 1,016; 920; 944 | 1,189; 1,101; 981 |
+| 20,000 files | `fund`, s | 0.08; 0.07; 0.06 | **0.10; 0.14; 0.11** |
+| | `init --recover`, s | 0.11; 0.10; 0.09 | **0.16; 0.15; 0.13** |
+| | `import`, s | 0.65; 0.68; 0.61 | **0.78; 0.75; 0.71** |
+
+- The ranges of the other 24 commands with 20,000 files, and of all 27 with 10 files, overlap or share an endpoint. The script's first row, `init`, was not kept.
+- The three commands are also slower in the third run of `e9066d93`, which lost only 2 s to the host.
+- Of the four loads, only the ranges of large's p99 do not overlap, and `e9066d93` is lower. That is weak evidence of a gain: the two low values come from the runs that lost
+  the most CPU time and saved the fewest writes, the third is 2.4 ms below 0.4's range, and the first series has no such difference.
+- P1 missed the required p99 of 60 ms in one run of 0.4 and in two of `e9066d93`. Those two are the runs that lost 425 and 165 s, and 0.4's run that lost 78 s in the first series missed it too.
+  So the host is the probable cause, but this series has only one undisturbed run of `e9066d93`, and could hide a regression in any load.
