@@ -165,14 +165,14 @@ bucketlog-bench run --providers 3 --ledger-nodes 1 --buckets 25000 --rate 1000 -
 The copies are the only new records: 1.46 KB per write. P1 had 1.8 KB, which fits the longer signature paths of its votes, but was not counted there. At this low rate half of the copies' bytes only replace padding.
 The copy is removed. [The next run of P1](data-plane-against-0.3.md) did not repeat the worse p99, but the data plane had changed too.
 
-## Unreleased code against 0.4, up to `e9066d93`
+## Unreleased code against 0.4, up to `268d015d`
 
 With 20,000 files, **`fund` and `init --recover` are slower than in 0.4 in both series, by 0.03 to 0.05 s at the median. `import` is 0.10 s slower in the second.**
 None of the four loads shows a regression. A difference is claimed only where the ranges do not overlap. The changes were measured together, and the causes were not investigated.
 
 ### Method
 
-Two series, the first of `75d3c4c4` and the second of `e9066d93`. Each has three alternating runs of 0.4 (`d1672916`) and the newer commit, 0.4 first and with no untimed run,
+The first series is of `75d3c4c4`, and the second of `e9066d93`. Each has three alternating runs of 0.4 (`d1672916`) and the newer commit, 0.4 first and with no untimed run,
 on one idle 32-vCPU machine, which also runs the generator. The machine is virtual, and its host has other tenants. Each commit uses its own release build, including its own generator.
 **P1 has 300,000 buckets here, a tenth of the full number**, so these are not full-size P1 figures. One run executes these in order:
 
@@ -250,3 +250,17 @@ The host took much more CPU time from two runs of `e9066d93` than from any run o
   the most CPU time and saved the fewest writes, the third is 2.4 ms below 0.4's range, and the first series has no such difference.
 - P1 missed the required p99 of 60 ms in one run of 0.4 and in two of `e9066d93`. Those two are the runs that lost 425 and 165 s, and 0.4's run that lost 78 s in the first series missed it too.
   So the host is the probable cause, but this series has only one undisturbed run of `e9066d93`, and could hide a regression in any load.
+
+### Third series: `268d015d`
+
+This series repeats only P3 and P1, four times each, because of that doubt. No run lost over 11 s to the host. All ranges overlap.
+
+| Load | Measurement | 0.4 | `268d015d` |
+|---|---|--:|--:|
+| P3 | Writes/s | 80,375; 62,901; 63,274; 63,283 | 81,693; 62,491; 62,865; 63,433 |
+| | p50, ms | 49.6; 51.6; 49.8; 50.1 | 48.1; 49.7; 52.2; 51.9 |
+| | p99, ms | 83.9; 183.5; 177.6; 172.5 | 104.5; 173.4; 174.0; 170.9 |
+| | Server CPU per write, µs | 130.0; 125.1; 120.5; 117.9 | 127.1; 121.6; 124.6; 126.1 |
+| P1 | p50, ms | 28.6; 26.1; 32.2; 26.9 | 28.2; 26.0; 25.1; 27.1 |
+| | p99, ms | 48.5; 42.5; 60.7; 50.7 | 46.4; 42.0; 40.3; 43.4 |
+| | Server CPU per write, µs | 466.8; 462.7; 457.4; 462.3 | 465.4; 460.4; 453.6; 464.7 |

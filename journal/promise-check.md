@@ -567,3 +567,29 @@ Independent model-run tests checked two records of clients' requests against the
 |---|---|---|---|---|
 | `58456af7` | 13 | 290,163, and 3,421 commands | 357 | [One batch order](bugs/forwarded-batch-is-reordered.md) was wrong. A check of two accounts' balances fired twice by about 0.00002 credits, probably for refunds of repairs; that is not confirmed. |
 | `d742b9d1` | 2 | 17,248 | 97 | No violation |
+
+## After the last fix since 0.4
+
+A model that had written none of the product extended the record with credits, revocations, shared folders, files on four devices, clock steps and changes of the ledger's nodes under disk errors.
+Each run has nine schedules with the same seeds, on one busy machine with the nodes' data mostly in memory. The checkers detect all 118 planted violations.
+
+| Commit | Events | Faults | Result |
+|---|--:|--:|---|
+| `75d3c4c4` | 38,860 | 203 | No violation. Other schedules found [a transfer from the wrong account](bugs/unlisted-device-transfers-from-own-account.md). An earlier run on disk had timeouts and a hung `get` at a load average near 1,000, and that `get`'s schedule was not repeated. |
+| `e9066d93` | 38,633 | 189 | [A sign-up was wrongly rejected](bugs/sign-up-limit-is-zero-without-providers.md), which is still open. It crashed the checker, which now handles it. |
+| `52911013`, with the last fix | 44,043 | 207 | No violation |
+
+Of 324 listed promises, the last record checks 135 and scripts check 34, many only in part. **155 are not checked.** No schedule has an overload, a bulk disk, a reboot, an unpaid bucket, the daemon, WebDAV, a browser, or a lying
+primary other than one that discards blobs. A second model restored a dropped check that a refused append is never saved. It also found two checks too loose, which are unchanged: the schedule with clock steps has no upper
+bound for a receipt's time, and the schedule with a slash excuses every verdict against that provider.
+
+| Other check | Commit | Result |
+|---|---|---|
+| The 207 scripts of the bugs of 0.4 | `52911013` | 203 pass. One shows [an open bug](bugs/witnessed-primary-has-no-link-to-restarted-peer.md). Three no longer apply: [one](bugs/moved-folder-shadows-versions-of-its-path.md) meets a new refusal, and the setups of [two](bugs/queued-edit-is-saved-twice-after-key-change.md) [others](bugs/lapsed-double-plan-is-never-lowered.md) no longer reach their triggers. |
+| The 231 [scripts of the bugs of 0.2](original-reproductions.md) | 143 on `75d3c4c4`, 88 on `52911013` | All pass. Two programs needed the new signature of `StatementBatch::sign`, and one script `init --use-phrase`. Three others had first failed at a load average of hundreds. |
+| The 15 scripts of the file failures of 0.1 | `52911013` | All pass. |
+| An upgrade of a used network of 0.4 by the changelog, with writers, and two restarts | `e9066d93` | 1,089 checks pass, and no write failed. |
+| `scenario handoff`, `faulty-primary`, and `migration --scale 0.2` | `52911013` | No violation and no unsaved write, at load averages of 70 to 100. The slowest writes took 2.4 s, 1.1 s and 0.13 s. |
+| All 20 fuzz targets, for 120 s each | `52ab402e` | No failure, in 10,290 to 2.2 million inputs each |
+| The mutations | `75d3c4c4` | All 164 are caught. For 18 of them, only tests in `real_stores` failed, and those failures were not read. |
+| 66 end-to-end tests of late writes, fixtures, ledger nodes and access, on 2 cores without root | `268d015d` | 48 passed and none failed in the 400 s that the run had. The full suite was not run that way. |
